@@ -1,60 +1,20 @@
 """The archive's copy in a real S3 store, on loopback."""
 
-import json
 import os
-import pathlib
-import re
 import shutil
 import signal
-import subprocess
-import tempfile
 
-from harness import BUILD, free_port, fresh_key, tercet, uuid7, wait_until
+from harness import fresh_key, tercet, uuid7, wait_until
+from seaweed import SECRET_KEY, start_store
 from shops import ShopTest
 
-ACCESS_KEY, SECRET_KEY = "archiver", "a/secret+with:signs"
 CARD = 4111111111111111
-
-
-class Store:
-    """SeaweedFS, with one bucket."""
-
-    def __init__(self, folder):
-        identity = {"name": "archiver", "credentials": [{"accessKey": ACCESS_KEY, "secretKey": SECRET_KEY}],
-                    "actions": ["Admin", "Read", "Write", "List"]}
-        (folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
-        ports = {f"{server}.port{kind}": free_port()
-                 for server in ("master", "volume", "filer", "s3") for kind in ("", ".grpc")}
-        self.bucket = f"http://127.0.0.1:{ports['s3.port']}/archive"
-        self.process = subprocess.Popen(
-            [BUILD / "seaweedfs/bin/weed", f"-logdir={folder}", "server", "-ip=127.0.0.1", "-ip.bind=127.0.0.1",
-             "-master.telemetry=false", f"-dir={folder}",
-             "-s3", f"-s3.config={folder}/s3.json", "-s3.port.iceberg=0", "-volume.max=100",
-             "-master.volumeSizeLimitMB=64", "-volume.minFreeSpace=0",
-             *(f"-{name}={port}" for name, port in ports.items())],
-            stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, cwd=folder)
-
-    def curl(self, path, *options):
-        return subprocess.run(["curl", "--silent", "--fail", "--aws-sigv4", "aws:amz:us-east-1:s3", "--user",
-                               f"{ACCESS_KEY}:{SECRET_KEY}", *options, self.bucket + path],
-                              capture_output=True, check=False)
-
-    def objects(self):
-        return set(re.findall("<Key>(.*?)</Key>", self.curl("?list-type=2").stdout.decode()))
-
-    def close(self):
-        self.process.kill()
-        self.process.wait()
 
 
 class CopyInS3(ShopTest):
     def setUp(self):
         super().setUp()
-        os.environ.update(AWS_ACCESS_KEY_ID=ACCESS_KEY, AWS_SECRET_ACCESS_KEY=SECRET_KEY, AWS_SESSION_TOKEN="",
-                          no_proxy="127.0.0.1")
-        self.store = Store(pathlib.Path(self.enterContext(tempfile.TemporaryDirectory())))
-        self.addCleanup(self.store.close)
-        wait_until("the bucket is made", lambda: self.store.curl("", "--request", "PUT").returncode == 0)
+        self.store = start_store(self)
         self.start(hosts=7, s3_url=self.store.bucket + "/site/")
         self.archive = self.cluster.folder / "archive" / "a1"
 
@@ -82,7 +42,7 @@ class CopyInS3(ShopTest):
         cluster.run("stop", "large", "--yes")
         cluster.run("restore", "large", cluster.folder / "backup")  # So the archive has it as a snapshot.
         self.await_archived()
-        self.store.curl("/site/a1/entries-unneeded.0", "--request", "PUT", "--data", "x")
+        self.store.put("site/a1/entries-unneeded.0", b"x")
         self.await_copy()
         self.assertTrue(any(name.endswith(".2") for name in self.store.objects()))
         for name in self.store.objects():

@@ -173,7 +173,8 @@ foreach(story two-gateways-cut-from-the-hosts start-on-a-cut-gateway gateway-cut
 endforeach()
 add_test(NAME sim.zone-lost-with-little-cpu
          COMMAND simulate --story zone-lost-with-little-cpu --seeds 2)
-foreach(story site-lost fork-reviewed original-cut-off restores-race stop-and-restore one-archiver-lost archive-rots)
+foreach(story site-lost fork-reviewed original-cut-off restores-race stop-and-restore one-archiver-lost archive-rots
+              archive-rots-before-a-stop)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 50)
 endforeach()
 add_test(NAME sim.archived COMMAND simulate --archived --seeds 100)

@@ -387,6 +387,31 @@ uint64_t one_archiver_is_lost(uint64_t seed, bool tracing) {
   return fingerprint;
 }
 
+uint64_t archive_rots_before_a_stop(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_archived_setup(seed);
+  if (seed % 3 != 0) setup.fleet.archivers = 1;
+  ArchiveStory story(seed, tracing, setup);
+  Simulation& run = story.run;
+  run.fleet.stop_recording();
+  for (int round = 0; round < 2; ++round) {
+    story.shoppers.order(30, 2s);
+    run.pass(run.random.between(1s, 8s));
+    constexpr auto kKinds = std::array{"entries-", "snapshot-", "blob-", "pages-"};
+    const char* kind = run.random.pick(kKinds);
+    run.narration.say("FAULT: every archiver's {}* rot", kind);
+    for (Machine* archiver : story.archivers) {
+      for (const auto& [name, content] : archiver->disk.image()) {
+        for (size_t at = 0; name.starts_with(kind) && at < content.size(); at += kPageSize) {
+          if (at == 0 || run.random.percent(30)) archiver->disk.rot(name, at);
+        }
+      }
+    }
+    story.stop_and_continue();
+    if (!story.is_restored()) break;
+  }
+  return story.finish();
+}
+
 uint64_t archive_rots(uint64_t seed, bool tracing) {
   ArchiveStory story(seed, tracing, draw_archived_setup(seed));
   Simulation& run = story.run;

@@ -660,6 +660,7 @@ constexpr std::array kStories = {
     Story{"stop-and-restore", 0, stops_lose_nothing},
     Story{"one-archiver-lost", 0, one_archiver_is_lost},
     Story{"archive-rots", 0, archive_rots},
+    Story{"archive-rots-before-a-stop", 0, archive_rots_before_a_stop},
     Story{"many-tenants", 0, many_tenants},
     Story{"hostile-host", 0, hostile_host},
     Story{"hostile-host-in-recovery", 0, hostile_host_in_recovery},

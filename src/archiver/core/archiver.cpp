@@ -19,9 +19,14 @@ Archiver::Archiver(cluster::Context context, std::string id, std::unique_ptr<Arc
       options_(std::move(options)),
       store_(std::move(store)),
       modules_(context_.loop, *store_, std::bind_front(&cluster::ModuleFetcher::fetch, &fetcher_)),
-      cold_(context_.loop, *store_, options_.cold_cache, options_.on_cold_pages),
-      feeds_({context_.loop, *store_, modules_, options_.snapshots, cold_}, context_.network,
-             context_.log),
+      cold_(context_.loop, *store_, options_.cold_cache),
+      verifier_(context_.loop, *store_, modules_, cold_,
+                [this](GuestId succession, const std::string& message) {
+                  context_.log(message);
+                  feeds_.report_soon(succession);
+                }),
+      feeds_({context_.loop, *store_, modules_, options_.snapshots, cold_, verifier_},
+             context_.network, context_.log),
       replays_(context_.loop, *store_, cold_, options_.replay, options_.replays_at_once) {}
 
 Result<std::unique_ptr<Archiver>> Archiver::open(cluster::Context context,
@@ -199,19 +204,23 @@ void Archiver::seal_when_fed(Connection& connection, const AskSeal& asked) {
       [this, asked] { return encode(seal(asked)); });
 }
 
-bool Archiver::has_caught_up(const AskCaughtUp& asked) const {
+AskCaughtUp::Answer Archiver::check_caught_up(const AskCaughtUp& asked) {
   const Succession* succession = store_->catalog().find(asked.succession);
-  if (!succession || succession->runs.empty()) return false;
+  if (!succession || succession->runs.empty()) return {};
   const LogRun& run = succession->runs.back();
   const std::optional<ReplayRange> range = store_->catalog().best_range(run);
-  return run.spec.id == asked.guest && run.last_epoch >= asked.epoch && range &&
-         range->end.index == run.last && !cold_.lacks_pages_of(run) &&
-         (asked.to_its_end ? run.has_ended : feeds_.is_up_to_date(asked.succession));
+  if (run.spec.id != asked.guest || !range) return {};
+  const CopyVerdict copy = verifier_.verify(*range);
+  return {copy.state == CopyState::kSound && run.last_epoch >= asked.epoch &&
+              range->end.index == run.last && !cold_.lacks_pages_of(run) &&
+              (asked.to_its_end ? run.has_ended : feeds_.is_up_to_date(asked.succession)),
+          copy};
 }
 
 void Archiver::answer_when_caught_up(Connection& connection, const AskCaughtUp& asked) {
-  const auto is_so = [this, asked] { return has_caught_up(asked); };
-  answer_when(connection, is_so, [is_so] { return encode(is_so()); });
+  answer_when(
+      connection, [this, asked] { return check_caught_up(asked).has_caught_up; },
+      [this, asked] { return encode(check_caught_up(asked)); });
 }
 
 void Archiver::answer_when(Connection& connection, const std::function<bool()>& is_time,

@@ -6,6 +6,7 @@
 //   1. It confirms an entry only when it could replay the guest up to there from its own disk.
 //   2. Once it has granted a seal, it stores nothing more of an earlier generation.
 //   3. Nothing that a host sends is kept unless it has a hash that a gateway has logged as agreed.
+//   4. It lets a guest's hosts delete their copies only when it has just reread its own.
 
 #pragma once
 
@@ -24,8 +25,6 @@ class Archiver {
     ReplayQueue::Replay replay = replay_in_this_process;
     size_t replays_at_once = 2;
     cold::CacheLimits cold_cache;
-    // With a guest's name, once in each run of the archiver. Optional.
-    std::function<void(const std::string&)> on_cold_pages;
     // Turns the address that was bound into the one at which other nodes reach it.
     std::function<Address(const Address& bound)> advertise = std::identity();
   };
@@ -39,6 +38,7 @@ class Archiver {
   AskHealth::Answer health() const;
   size_t count_followed() const { return feeds_.count_followed(); }
   ArchiveStore& store() { return *store_; }
+  const ColdArchive& cold_pages() const { return cold_; }
 
  private:
   // Any but a gateway's, which the FeedServer takes over.
@@ -71,7 +71,7 @@ class Archiver {
   SuccessionSummary summarize(const Succession& succession) const;
   AskSuccessions::Answer find_successions(const AskSuccessions& asked) const;
   bool may_grant(const AskSeal& asked) const;
-  bool has_caught_up(const AskCaughtUp& asked) const;
+  AskCaughtUp::Answer check_caught_up(const AskCaughtUp& asked);
   void answer_when_caught_up(Connection& connection, const AskCaughtUp& asked);
   // Or after a second or two.
   void answer_when(Connection& connection, const std::function<bool()>& is_time,
@@ -87,6 +87,7 @@ class Archiver {
       context_, [this](const std::string& hash, bool) { return site_->sources_of(hash); }};
   ModuleKeeper modules_;
   ColdArchive cold_;
+  CopyVerifier verifier_;
   FeedServer feeds_;
   ReplayQueue replays_;
   std::optional<SiteWatcher> site_;

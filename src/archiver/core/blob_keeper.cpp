@@ -25,11 +25,21 @@ Result<Bytes> read_blob(Disk& disk, const Secret& key, const StoredBlob& blob) {
   return content;
 }
 
+bool ModuleKeeper::is_stored(const std::string& hash) const {
+  const StoredBlob* blob = store_.catalog().find_blob(hash);
+  return blob && !damaged_files_.contains(blob->file);
+}
+
+void ModuleKeeper::fetch_again(const StoredBlob& blob, const Lifetime& asker) {
+  damaged_files_.insert(blob.file);
+  want(blob.hash, asker, [] {});
+}
+
 void ModuleKeeper::want(const std::string& hash, const Lifetime& asker, Task on_stored) {
-  if (store_.catalog().find_blob(hash)) return;
+  if (is_stored(hash)) return;
   const auto take = [this, hash,
                      then = Task(asker.guard(std::move(on_stored)))](const SharedBytes& wasm) {
-    if (store_.catalog().find_blob(hash)) return then();
+    if (is_stored(hash)) return then();
     std::vector<Task>& waiting = being_written_[hash];
     waiting.push_back(then);
     if (waiting.size() == 1) write(hash, wasm);

@@ -24,14 +24,18 @@ class ModuleKeeper {
 
   // Unless the archive has it, fetches it and then calls `on_stored`, while `asker` lives.
   void want(const std::string& hash, const Lifetime& asker, Task on_stored);
+  // The same, for one whose file is damaged.
+  void fetch_again(const StoredBlob& blob, const Lifetime& asker);
 
  private:
+  bool is_stored(const std::string& hash) const;
   void write(const std::string& hash, const SharedBytes& wasm);
 
   Loop& loop_;
   ArchiveStore& store_;
   const Fetch fetch_;
   std::map<std::string, std::vector<Task>> being_written_;
+  std::set<std::string> damaged_files_;
   Lifetime lifetime_;
 };
 

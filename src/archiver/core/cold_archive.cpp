@@ -10,12 +10,26 @@
 
 namespace tercet::archive {
 
-ColdArchive::ColdArchive(Loop& loop, ArchiveStore& store, cold::CacheLimits limits,
-                         std::function<void(const std::string&)> on_first_fetch)
+Bytes key_of_cold_pages(const Secret& key_of_files, GuestId succession) {
+  const ByteView key(reinterpret_cast<const char*>(key_of_files.data()), key_of_files.size());
+  return keyed_hash(key, encode(ByteView("cold pages"), succession, 0)) +
+         keyed_hash(key, encode(ByteView("cold pages"), succession, 1));
+}
+
+std::shared_ptr<cold::PageFile> archived_page_file(Disk& disk, const Secret& key_of_files,
+                                                   GuestId succession, cold::CacheLimits limits) {
+  const auto open = [&disk, succession, key = key_of_cold_pages(key_of_files, succession)] {
+    return host::open_file_of_pages(disk, succession).map([&](auto file) {
+      return encrypt_cold_pages(std::move(file), key);
+    });
+  };
+  return std::make_shared<cold::PageFile>(open, limits);
+}
+
+ColdArchive::ColdArchive(Loop& loop, ArchiveStore& store, cold::CacheLimits limits)
     : loop_(loop),
       store_(store),
       limits_(limits),
-      on_first_fetch_(std::move(on_first_fetch)),
       keeper_(loop,
               {.list_guests =
                    [this] {
@@ -52,21 +66,11 @@ ColdArchive::ColdArchive(Loop& loop, ArchiveStore& store, cold::CacheLimits limi
   }
 }
 
-Bytes ColdArchive::key_of(GuestId succession) const {
-  const ByteView key(reinterpret_cast<const char*>(store_.key().data()), store_.key().size());
-  return keyed_hash(key, encode(ByteView("cold pages"), succession, 0)) +
-         keyed_hash(key, encode(ByteView("cold pages"), succession, 1));
-}
-
 ColdArchive::Entry& ColdArchive::entry_of(GuestId succession) {
   if (entries_.contains(succession)) return entries_.at(succession);
   if (entries_.empty()) timer_->set(loop_.now() + 1s);
-  const auto open = [&disk = store_.disk(), succession, key = key_of(succession)] {
-    return host::open_file_of_pages(disk, succession).map([&](auto file) {
-      return encrypt_cold_pages(std::move(file), key);
-    });
-  };
-  const host::ColdShelf shelf(std::make_shared<cold::PageFile>(open, limits_));
+  const host::ColdShelf shelf(archived_page_file(store_.disk(), store_.key(), succession, limits_));
+  const std::lock_guard lock(entries_mutex_);
   return entries_.emplace(succession, Entry{shelf}).first->second;
 }
 
@@ -79,7 +83,9 @@ std::multimap<GuestId, storage::ColdRoot> ColdArchive::roots_in_catalog() const 
   for (const auto& [hash, blob] : store_.catalog().blobs()) add(blob.succession, blob.cold);
   for (const auto& [id, succession] : store_.catalog().successions()) {
     for (const LogRun& run : succession.runs) {
-      for (const ReplayBase& base : run.bases) add(id, base.cold);
+      for (const ReplayBase& base : run.bases) {
+        if (base.has_cold_pages()) add(id, base.cold);
+      }
     }
   }
   return roots;
@@ -88,6 +94,15 @@ std::multimap<GuestId, storage::ColdRoot> ColdArchive::roots_in_catalog() const 
 cold::SharedVersion ColdArchive::version_of(GuestId succession, const storage::ColdRoot& root) {
   const Entry& entry = entry_of(succession);
   return root.ref.hash.is_zero() ? entry.shelf.file->pin() : entry.named.at(root.ref);
+}
+
+cold::SharedVersion ColdArchive::find_version(GuestId succession, const cold::PageRef& root) const {
+  const std::lock_guard lock(entries_mutex_);
+  if (!entries_.contains(succession)) return nullptr;
+  for (const cold::SharedVersion& version : entries_.at(succession).shelf.file->versions()) {
+    if (version->root == root) return version;
+  }
+  return nullptr;
 }
 
 storage::ColdRoot ColdArchive::keep(GuestId succession, const cold::SharedVersion& version) {
@@ -101,7 +116,6 @@ void ColdArchive::fetch(Network& network, const GuestSpec& spec, const Member& h
   const GuestId succession = succession_of(spec);
   Entry& entry = entry_of(succession);
   TERCET_CHECK(!entry.fetch);
-  if (!std::exchange(entry.has_fetched, true) && on_first_fetch_) on_first_fetch_(spec.name);
   const auto take = [this, &entry, succession, root, done = std::move(done),
                      damage_found = entry.shelf.file->damage_found()](
                         const Result<cold::SharedVersion>& fetched) {
@@ -131,7 +145,7 @@ bool ColdArchive::wants_fetch(GuestId succession) const {
 
 bool ColdArchive::lacks_pages_of(const LogRun& run) const {
   return wants_fetch(succession_of(run.spec)) && !run.bases.empty() &&
-         !run.bases.back().cold.ref.hash.is_zero();
+         run.bases.back().has_cold_pages();
 }
 
 uint64_t ColdArchive::bytes() const {
@@ -167,6 +181,7 @@ void ColdArchive::drop_what_is_not_named() {
     // It takes no time: a large file's blocks are freed later.
     std::ignore =
         store_.disk().remove(storage::file_name(storage::kColdPagesPrefix, at->first.value));
+    const std::lock_guard lock(entries_mutex_);
     entries_.erase(at);
   }
 }

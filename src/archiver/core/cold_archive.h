@@ -3,22 +3,29 @@
 // roots.
 #pragma once
 
+#include <mutex>
+
 #include "archiver/store/archive_store.h"
 #include "host/cold/cold_keeper.h"
 
 namespace tercet::archive {
 
+// Of the succession's file, and of nothing else.
+Bytes key_of_cold_pages(const Secret& key_of_files, GuestId succession);
+std::shared_ptr<cold::PageFile> archived_page_file(Disk& disk, const Secret& key_of_files,
+                                                   GuestId succession,
+                                                   cold::CacheLimits limits = {});
+
 class ColdArchive {
  public:
-  // Blocks. `on_first_fetch` is given a guest's name, unless it is empty.
-  ColdArchive(Loop& loop, ArchiveStore& store, cold::CacheLimits limits,
-              std::function<void(const std::string&)> on_first_fetch);
+  // Blocks.
+  ColdArchive(Loop& loop, ArchiveStore& store, cold::CacheLimits limits);
 
-  // Of the succession's file, and of nothing else.
-  Bytes key_of(GuestId succession) const;
   host::ColdShelf& shelf_of(GuestId succession) { return entry_of(succession).shelf; }
   // Requires: the catalog names that root, or it is zero.
   cold::SharedVersion version_of(GuestId succession, const storage::ColdRoot& root);
+  // Any thread may call this one. Null if that root has been dropped.
+  cold::SharedVersion find_version(GuestId succession, const cold::PageRef& root) const;
   // For as long as the catalog names it, which the caller must have it do at once.
   storage::ColdRoot keep(GuestId succession, const cold::SharedVersion& version);
 
@@ -30,6 +37,7 @@ class ColdArchive {
   bool is_fetching(GuestId succession) const;
   // Rot has been found, which the next fetch mends.
   bool wants_fetch(GuestId succession) const;
+  void want_fetch(GuestId succession) { entry_of(succession).wants_fetch = true; }
   // Until that fetch, this archiver must not count for a call or a stop.
   bool lacks_pages_of(const LogRun& run) const;
 
@@ -41,7 +49,6 @@ class ColdArchive {
     std::map<cold::PageRef, cold::SharedVersion> named;
     std::unique_ptr<host::TreeFetch> fetch;
     bool wants_fetch = false;
-    bool has_fetched = false;
   };
 
   Entry& entry_of(GuestId succession);
@@ -52,7 +59,8 @@ class ColdArchive {
   Loop& loop_;
   ArchiveStore& store_;
   const cold::CacheLimits limits_;
-  const std::function<void(const std::string&)> on_first_fetch_;
+  // Held to add or remove an entry, and by other threads to find one's file.
+  mutable std::mutex entries_mutex_;
   std::map<GuestId, Entry> entries_;
   host::ColdKeeper keeper_;
   const std::unique_ptr<Timer> timer_;

@@ -34,7 +34,7 @@ struct OpenColdFiles {
 cold::SharedVersion open_for_replay(OpenColdFiles files, const ColdReplayOrder& order,
                                     const cold::PageRef& root);
 
-// Under ColdArchive::key_of().
+// Under key_of_cold_pages().
 std::unique_ptr<File> encrypt_cold_pages(std::unique_ptr<File> file, ByteView key);
 
 }  // namespace tercet::archive

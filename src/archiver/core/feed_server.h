@@ -26,6 +26,9 @@ class FeedServer {
     return follows(succession) && sessions_.at(succession).follower->is_up_to_date();
   }
 
+  // Sends the gateway that succession's status, which may have changed.
+  void report_soon(GuestId succession);
+
   size_t count_followed() const { return sessions_.size(); }
 
  private:
@@ -57,7 +60,6 @@ class FeedServer {
 
   void add_base(AddBase added, const Member& supplier);
   void discard_file_of(const ReplayBase& base) const;
-  void report_soon(GuestId succession);
   void report();
 
   const LogFollower::Dependencies parts_;

@@ -58,7 +58,8 @@ StoredLog LogFollower::status() const {
   const std::optional<ReplayRange> range = parts_.store.catalog().best_range(*own);
   const bool is_prepared =
       spec_.upgrade && parts_.store.catalog().find_blob(spec_.upgrade->to.module);
-  const bool can_replay = range && !parts_.cold.lacks_pages_of(*own);
+  const bool can_replay = range && !parts_.cold.lacks_pages_of(*own) &&
+                          range->base->checkpoint.index > parts_.verifier.damaged_through(*own);
   return {own->last, own->last_mac, can_replay ? range->end.index : 0, wanted_snapshot(*own, range),
           is_prepared ? spec_.upgrade->to.number : 0};
 }
@@ -67,6 +68,9 @@ Index LogFollower::wanted_snapshot(const LogRun& run,
                                    const std::optional<ReplayRange>& range) const {
   if (run.bases.empty()) return std::max(run.first, Checkpoint{}.index + 1);
   const ReplayBase& newest = run.bases.back();
+  if (const Index damaged = parts_.verifier.damaged_through(run);
+      damaged >= newest.checkpoint.index)
+    return damaged + 1;
 
   // A module that the guest has done with may be gone from the cluster. A later state needs none.
   if (!range || range->end.index < run.last) {

@@ -3,8 +3,7 @@
 
 #pragma once
 
-#include "archiver/core/blob_keeper.h"
-#include "archiver/core/cold_archive.h"
+#include "archiver/core/copy_verifier.h"
 #include "archiver/core/snapshot_fetch.h"
 
 namespace tercet::archive {
@@ -25,6 +24,7 @@ class LogFollower {
     ModuleKeeper& modules;
     const SnapshotPolicy& snapshots;
     ColdArchive& cold;
+    const CopyVerifier& verifier;
   };
 
   // `on_progress` is called when status() may have changed without a message from the gateway.

@@ -36,20 +36,6 @@ GuestSpec successor_of(const GuestSpec& newest, const ReplayedGuest& replayed) {
   return spec;
 }
 
-ReplayFiles files_for(const Catalog& catalog, const ReplayRange& range) {
-  const Index from = range.base->checkpoint.index;
-  ReplayFiles files{.snapshot = range.base->file};
-  for (const ClosedLog& log : range.run->logs) {
-    if (log.last >= from && log.first <= range.end.index) files.logs.push_back(log.file);
-  }
-  std::set<std::string> modules(range.base->modules.begin(), range.base->modules.end());
-  for (const LoggedUpgrade& upgrade : range.run->upgrades) {
-    if (upgrade.index >= from && upgrade.index <= range.end.index) modules.insert(upgrade.module);
-  }
-  for (const std::string& module : modules) files.modules.push_back(*catalog.find_blob(module));
-  return files;
-}
-
 bool may_have_cold_pages(const ReplayRange& range) {
   return !range.base->cold.ref.hash.is_zero() || most_cold_pages_of(range.run->spec) > 0;
 }
@@ -71,6 +57,20 @@ Result<cold::SharedVersion> take_in_cold_pages(Disk& disk, const ColdReplayFiles
 }
 
 }  // namespace
+
+ReplayFiles files_to_replay(const Catalog& catalog, const ReplayRange& range) {
+  const Index from = range.base->checkpoint.index;
+  ReplayFiles files{.snapshot = range.base->file};
+  for (const ClosedLog& log : range.run->logs) {
+    if (log.last >= from && log.first <= range.end.index) files.logs.push_back(log.file);
+  }
+  std::set<std::string> modules(range.base->modules.begin(), range.base->modules.end());
+  for (const LoggedUpgrade& upgrade : range.run->upgrades) {
+    if (upgrade.index >= from && upgrade.index <= range.end.index) modules.insert(upgrade.module);
+  }
+  for (const std::string& module : modules) files.modules.push_back(*catalog.find_blob(module));
+  return files;
+}
 
 void ReplayQueue::add(const AskReplay& asked, std::weak_ptr<char> asker, Done done) {
   waiting_.push_back({asked, std::move(asker), std::move(done)});
@@ -103,7 +103,7 @@ void ReplayQueue::start_next() {
     const auto range = find_range(next.asked);
     const Task task = lifetime_.guard([this, asked = next.asked, done] { start(asked, done); });
     // A replay reads only closed files.
-    if (!range) {
+    if (!range || !range->base->why_pages_are_lost.empty()) {
       loop_.defer(task);
     } else if (range->run->open_entries.empty() && !store_.is_closing()) {
       task();
@@ -116,6 +116,7 @@ void ReplayQueue::start_next() {
 void ReplayQueue::start(const AskReplay& asked, const Done& done) {
   const Result<ReplayRange> range = find_range(asked);
   if (!range) return done({range.error().message});
+  if (!range->base->why_pages_are_lost.empty()) return done({range->base->why_pages_are_lost});
   const auto virtual_time = [&](WallTime time) {
     return VirtualTime(time - range->run->calendar_origin);
   };
@@ -126,10 +127,13 @@ void ReplayQueue::start(const AskReplay& asked, const Done& done) {
   std::optional<ColdReplayFiles> cold_files;
   cold::SharedVersion cold_base;
   if (may_have_cold_pages(*range)) {
-    order.cold = {cold_.key_of(asked.succession), range->base->cold};
     cold_files = {storage::file_name(storage::kColdPagesPrefix, asked.succession.value),
                   store_.draw_name(ColdReplayFiles::kScratchKind)};
     cold_base = cold_.version_of(asked.succession, range->base->cold);
+    // A node that has been mended since the snapshot may have its children beyond the file's old
+    // end.
+    order.cold = {key_of_cold_pages(store_.key(), asked.succession),
+                  {cold_base->root, cold_base->file->size()}};
   }
 
   struct Exported {
@@ -140,7 +144,7 @@ void ReplayQueue::start(const AskReplay& asked, const Done& done) {
   offload(
       loop_, Lane::kBulk,
       [&disk = store_.disk(), key = store_.key(), order, cold_files, cold_base, replay = replay_,
-       files = files_for(store_.catalog(), *range), newest = range->run->spec,
+       files = files_to_replay(store_.catalog(), *range), newest = range->run->spec,
        file = store_.draw_name("blob")]() -> Result<Exported> {
         const absl::Cleanup remove_scratch = [&] {
           if (cold_files) std::ignore = disk.remove(cold_files->scratch);

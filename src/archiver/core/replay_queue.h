@@ -9,6 +9,8 @@
 
 namespace tercet::archive {
 
+ReplayFiles files_to_replay(const Catalog& catalog, const ReplayRange& range);
+
 class ReplayQueue {
  public:
   // replay_in_this_process(), or the same in a child process. It is called off the loop.

@@ -1,5 +1,5 @@
 tercet_library(
-  tercet::archiver::core tercet::archiver::s3
+  tercet::archiver::s3
   tercet::node::core
   tercet::platform::disk
   tercet::platform::sandbox

@@ -45,21 +45,16 @@ class ArchiverRole final : public node::NodeRole {
     options.store.on_failure = [this](const Error& error) {
       node_.give_up({fmt::format("the disk failed: {}. Mend it, then restart", error.message)});
     };
-    if (*s3) {
-      options.on_cold_pages = [](const std::string& guest) {
-        spdlog::warn("the copy in S3 cannot restore {}, whose files or keys are kept on disk",
-                     guest);
-      };
-    }
     auto archiver = Archiver::open(node_.context(), self(), *disk_, std::move(options));
     TERCET_TRY(archiver);
     archiver_ = std::move(*archiver);
     if (*s3) {
-      s3_copy_.emplace(S3Copy::Options{**s3, options_.data_dir, archiver_->store().key(),
-                                       archiver_->store().last_block(), [](const Error& error) {
-                                         spdlog::warn("cannot copy the archive to S3: {}",
-                                                      error.message);
-                                       }});
+      s3_copy_.emplace(S3Copy::Options{
+          **s3, options_.data_dir, archiver_->store().key(), archiver_->store().last_block(),
+          std::bind_front(&ColdArchive::find_version, &archiver_->cold_pages()),
+          [](const Error& error) {
+            spdlog::warn("cannot copy the archive to S3: {}", error.message);
+          }});
     }
     return {};
   }

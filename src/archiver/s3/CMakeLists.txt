@@ -1,1 +1,1 @@
-tercet_library(absl::cleanup PkgConfig::pugixml tercet::archiver::store)
+tercet_library(absl::cleanup PkgConfig::pugixml tercet::archiver::core)

@@ -2,8 +2,8 @@
 
 #include <condition_variable>
 #include <fstream>
-#include <future>
 
+#include "archiver/s3/page_download.h"
 #include "common/base/clock.h"
 #include "common/base/files.h"
 
@@ -11,7 +11,6 @@ namespace tercet::archive {
 namespace {
 
 constexpr size_t kS3ObjectSize = 16 << 20;
-constexpr size_t kS3RequestsAtOnce = 8;
 constexpr Duration kCatalogLookPeriod = 1s;
 constexpr Duration kS3RetryPeriod = 5s;
 
@@ -21,22 +20,6 @@ struct FilePiece {
 
   std::string object() const { return fmt::format("{}.{}", file, number); }
 };
-
-// Each thread ends at its first failure.
-template <class Item>
-Result<> for_each_in_parallel(const S3Location& location, const std::stop_token& stop,
-                              const std::vector<Item>& items, const auto& act) {
-  std::atomic<size_t> next = 0;
-  const auto work = [&]() -> Result<> {
-    S3Folder s3(location, stop);
-    for (size_t at = next++; at < items.size(); at = next++) TERCET_TRY(act(s3, items[at]));
-    return {};
-  };
-  std::vector<std::future<Result<>>> workers(std::min(items.size(), kS3RequestsAtOnce));
-  for (auto& worker : workers) worker = std::async(std::launch::async, work);
-  for (auto& worker : workers) TERCET_TRY(worker.get());
-  return {};
-}
 
 // A later catalog may have had a file deleted. The next try then goes by that one.
 Result<std::vector<FilePiece>> pieces_of(const Catalog& catalog,
@@ -98,6 +81,7 @@ Result<bool> fill_from_s3(const S3Location& location, Disk& disk, const Secret& 
   TERCET_TRY(for_each_in_parallel(location, {}, files, [&](S3Folder& own, const std::string& file) {
     return fetch_file(own, *objects, disk, file);
   }));
+  TERCET_TRY(download_cold_pages(location, *objects, key, disk, copy->catalog));
   copy->catalog.mark_as_copy();
   return CatalogFile::write(disk, key, copy->last_block, copy->catalog.print()).map([] {
     return true;
@@ -124,46 +108,64 @@ void S3Copy::run(const std::stop_token& stop) {
   }
 }
 
-Result<std::set<std::string>> S3Copy::list_if_ours(S3Folder& s3) const {
-  auto objects = s3.list();
-  TERCET_TRY(objects);
-  if (objects->contains(CatalogFile::kName)) {
-    const Result<CatalogFile> theirs = fetch_catalog(s3, options_.key);
-    TERCET_TRY(theirs);
-    if (theirs->last_block > last_own_block_) {
-      return fail(
-          "S3 has a later archive than this folder. Start on an empty --data-dir to go on from "
-          "that, or give another --s3-url");
-    }
+Result<Catalog> S3Copy::fetch_catalog_if_ours(S3Folder& s3,
+                                              const std::set<std::string>& objects) const {
+  if (!objects.contains(CatalogFile::kName)) return Catalog{};
+  Result<CatalogFile> theirs = fetch_catalog(s3, options_.key);
+  TERCET_TRY(theirs);
+  if (theirs->last_block > last_own_block_) {
+    return fail(
+        "S3 has a later archive than this folder. Start on an empty --data-dir to go on from "
+        "that, or give another --s3-url");
   }
-  std::erase_if(*objects, std::not_fn(is_closed_file));
-  return objects;
+  return std::move(theirs->catalog);
 }
 
 Result<> S3Copy::copy_if_changed(const std::stop_token& stop) {
   const Result<Bytes> sealed = read_file(options_.folder / CatalogFile::kName);
   TERCET_TRY(sealed);
   if (*sealed == copied_catalog_) return {};
-  const Result<CatalogFile> own = CatalogFile::parse(options_.key, *sealed);
+  Result<CatalogFile> own = CatalogFile::parse(options_.key, *sealed);
   TERCET_TRY(own);
   auto missing = pieces_of(own->catalog, options_.folder);
   TERCET_TRY(missing);
+  const Result<PageUpload::Versions> versions = pages_.pin_versions(own->catalog);
+  TERCET_TRY(versions);
 
   S3Folder s3(options_.location, stop);
-  auto unneeded = list_if_ours(s3);
-  TERCET_TRY(unneeded);
-  std::erase_if(*missing, [&](const FilePiece& piece) { return unneeded->erase(piece.object()); });
+  auto objects = s3.list();
+  TERCET_TRY(objects);
+  const Result<Catalog> former = fetch_catalog_if_ours(s3, *objects);
+  TERCET_TRY(former);
+  std::erase_if(*missing,
+                [&](const FilePiece& piece) { return objects->contains(piece.object()); });
   const auto upload = [&](S3Folder& to, const FilePiece& piece) {
     return read_piece(options_.folder, piece).and_then([&](const Bytes& content) {
       return to.put(piece.object(), content);
     });
   };
   TERCET_TRY(for_each_in_parallel(options_.location, stop, *missing, upload));
+  // The pages are pinned and the files are not, so the pages can wait.
+  Result<PageUpload::Outcome> pages =
+      pages_.upload(own->catalog, *versions, *former, *objects, stop);
+  TERCET_TRY(pages);
+  std::map<std::string, uint64_t> named = own->catalog.files();
+  for (const GuestId id : pages->incomplete) {
+    if (const Succession* before = former->find(id); before && !before->runs.empty())
+      own->catalog.replace_runs(id, before->runs, *former);
+  }
+
   last_own_block_ = std::max(last_own_block_, own->last_block);
-  TERCET_TRY(s3.put(CatalogFile::kName, *sealed));
-  TERCET_TRY(for_each_in_parallel(options_.location, stop,
-                                  std::vector(unneeded->begin(), unneeded->end()),
+  TERCET_TRY(
+      s3.put(CatalogFile::kName, pages->incomplete.empty() ? *sealed : own->seal(options_.key)));
+  named.merge(own->catalog.files());
+  for (const std::string& object : *objects) {
+    if (is_closed_file(object) && !named.contains(object.substr(0, object.find('.'))))
+      pages->unneeded.push_back(object);
+  }
+  TERCET_TRY(for_each_in_parallel(options_.location, stop, pages->unneeded,
                                   std::mem_fn(&S3Folder::remove)));
+  if (!pages->incomplete.empty()) return fail("{}", pages->why_incomplete);
   copied_catalog_ = *sealed;
   return {};
 }

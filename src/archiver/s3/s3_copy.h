@@ -1,12 +1,14 @@
-// Keeps a copy of an archiver's catalog and closed files in S3, and fetches it back.
+// Keeps a copy of an archiver's catalog, closed files and cold pages in S3, and fetches it back.
 //
 // The files are encrypted already, and go as they are, in objects of 16 MiB: FILE.0, FILE.1 and on.
+// page_objects.h says how the cold pages go.
 // It works on threads of its own and only reads the folder, so no call ever waits for S3.
 //
 // Invariants:
 //
-//   1. S3 has every file that its catalog names: files go first, and are deleted last.
+//   1. S3 has every file and page that its catalog names: they go first, and are deleted last.
 //   2. A catalog in S3 is replaced only by a later one of the same archive.
+//   3. A guest whose pages cannot be read here keeps the copy that S3 had, and holds up no other.
 
 #pragma once
 
@@ -14,7 +16,7 @@
 #include <filesystem>
 #include <thread>
 
-#include "archiver/s3/s3_folder.h"
+#include "archiver/s3/page_upload.h"
 #include "archiver/store/catalog_file.h"
 
 namespace tercet::archive {
@@ -28,7 +30,8 @@ class S3Copy {
     S3Location location;
     std::filesystem::path folder;
     Secret key;
-    uint64_t last_block = 0;                     // That the folder had when the archiver started.
+    uint64_t last_block = 0;  // That the folder had when the archiver started.
+    PageUpload::FindVersion find_version;
     std::function<void(const Error&)> on_error;  // On another thread. It tries again.
   };
 
@@ -40,9 +43,10 @@ class S3Copy {
  private:
   void run(const std::stop_token& stop);
   Result<> copy_if_changed(const std::stop_token& stop);
-  Result<std::set<std::string>> list_if_ours(S3Folder& s3) const;
+  Result<Catalog> fetch_catalog_if_ours(S3Folder& s3, const std::set<std::string>& objects) const;
 
   const Options options_;
+  PageUpload pages_{options_.location, options_.key, options_.find_version};
   Bytes copied_catalog_;
   uint64_t last_own_block_ = options_.last_block;  // No catalog that it has sent is later.
   std::atomic<RealTime> current_at_;

@@ -15,6 +15,7 @@ namespace tercet::archive {
 namespace {
 
 constexpr long kS3StallSeconds = 30;
+constexpr int kS3TriesToGet = 3;
 constexpr size_t kLargestS3Answer = size_t{1} << 30;
 
 // libcurl brings thirty other libraries. Linked in, it doubled the time that every command and
@@ -142,8 +143,12 @@ Result<std::set<std::string>> S3Folder::list() {
   return names;
 }
 
+// A store fails a request now and then, and fetching an archive takes thousands.
 Result<Bytes> S3Folder::get(const std::string& name) {
-  return send("GET", '/' + location_.prefix + name);
+  for (int tries = 1;; ++tries) {
+    Result<Bytes> content = send("GET", '/' + location_.prefix + name);
+    if (content || tries == kS3TriesToGet) return content;
+  }
 }
 
 Result<> S3Folder::put(const std::string& name, ByteView content) {

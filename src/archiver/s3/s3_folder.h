@@ -2,10 +2,13 @@
 
 #pragma once
 
+#include <atomic>
+#include <future>
 #include <memory>
 #include <set>
 #include <stop_token>
 #include <string>
+#include <vector>
 
 #include "common/base/bytes.h"
 #include "common/base/result.h"
@@ -43,5 +46,23 @@ class S3Folder {
   std::stop_token stop_;
   std::unique_ptr<void, void (*)(void*)> curl_;
 };
+
+constexpr size_t kS3RequestsAtOnce = 8;
+
+// Each thread ends at its first failure.
+template <class Item>
+Result<> for_each_in_parallel(const S3Location& location, const std::stop_token& stop,
+                              const std::vector<Item>& items, const auto& act) {
+  std::atomic<size_t> next = 0;
+  const auto work = [&]() -> Result<> {
+    S3Folder s3(location, stop);
+    for (size_t at = next++; at < items.size(); at = next++) TERCET_TRY(act(s3, items[at]));
+    return {};
+  };
+  std::vector<std::future<Result<>>> workers(std::min(items.size(), kS3RequestsAtOnce));
+  for (auto& worker : workers) worker = std::async(std::launch::async, work);
+  for (auto& worker : workers) TERCET_TRY(worker.get());
+  return {};
+}
 
 }  // namespace tercet::archive

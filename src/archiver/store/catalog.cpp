@@ -44,6 +44,16 @@ void append_entries(LogRun& run, SavedEntries saved) {
   run.open_entries.push_back(std::move(saved.packed));
 }
 
+std::set<std::string> modules_used_by(const std::vector<LogRun>& runs) {
+  std::set<std::string> used;
+  for (const LogRun& run : runs) {
+    for (const std::string& module : modules_of(run.spec)) used.insert(module);
+    for (const ReplayBase& base : run.bases) used.insert(base.modules.begin(), base.modules.end());
+    for (const LoggedUpgrade& upgrade : run.upgrades) used.insert(upgrade.module);
+  }
+  return used;
+}
+
 }  // namespace
 
 uint64_t LogRun::log_size_from(Index index) const {
@@ -103,15 +113,19 @@ void Catalog::apply(CatalogChange change) {
              change);
 }
 
-// A copy has no cold pages.
+// A copy has the cold pages of snapshots, but not those of exported states.
 void Catalog::mark_as_copy() {
   for (auto& [id, each] : successions_) {
-    for (LogRun& run : each.runs) {
-      run.is_copy = true;
-      std::erase_if(run.bases, [](const auto& base) { return !base.cold.ref.hash.is_zero(); });
-    }
+    for (LogRun& run : each.runs) run.is_copy = true;
   }
   std::erase_if(blobs_, [](const auto& blob) { return !blob.second.cold.ref.hash.is_zero(); });
+}
+
+void Catalog::replace_runs(GuestId id, std::vector<LogRun> runs, const Catalog& source) {
+  for (const std::string& module : modules_used_by(runs)) {
+    if (const StoredBlob* blob = source.find_blob(module)) blobs_.try_emplace(module, *blob);
+  }
+  succession(id).runs = std::move(runs);
 }
 
 void Catalog::begin_run(BeginRun begun) {
@@ -207,14 +221,7 @@ void Catalog::prune_runs(Succession& succession, WallTime now) const {
 
 void Catalog::prune_blobs(WallTime now) {
   std::set<std::string> used;
-  for (const auto& [id, each] : successions_) {
-    for (const LogRun& run : each.runs) {
-      for (const std::string& module : modules_of(run.spec)) used.insert(module);
-      for (const ReplayBase& base : run.bases)
-        used.insert(base.modules.begin(), base.modules.end());
-      for (const LoggedUpgrade& upgrade : run.upgrades) used.insert(upgrade.module);
-    }
-  }
+  for (const auto& [id, each] : successions_) used.merge(modules_used_by(each.runs));
   std::erase_if(blobs_, [&](const auto& blob) {
     return !used.contains(blob.first) && now - blob.second.stored > kUnusedBlobLife;
   });

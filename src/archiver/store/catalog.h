@@ -19,7 +19,11 @@ struct ReplayBase {
   uint64_t size = 0;
   WallTime taken;          // It is no later than this.
   storage::ColdRoot cold;  // See ColdArchive.
-  TERCET_FIELDS(checkpoint, spec, modules, file, size, taken, cold)
+  // Unless empty, why S3 could not give its cold pages back. `cold` then has only their hash.
+  std::string why_pages_are_lost;
+
+  bool has_cold_pages() const { return !cold.ref.hash.is_zero() && why_pages_are_lost.empty(); }
+  TERCET_FIELDS(checkpoint, spec, modules, file, size, taken, cold, why_pages_are_lost)
 };
 
 struct ClosedLog {
@@ -126,6 +130,8 @@ class Catalog {
 
   void apply(CatalogChange change);
   void mark_as_copy();
+  // For the copy in S3. The modules that those runs need are taken from `source`.
+  void replace_runs(GuestId id, std::vector<LogRun> runs, const Catalog& source);
 
   // Lists each run's open entries as a file, which the caller must write.
   using Closing = std::vector<std::pair<std::string, std::vector<PackedEntries>>>;

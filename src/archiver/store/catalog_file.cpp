@@ -27,6 +27,10 @@ Result<CatalogFile> CatalogFile::parse(const Secret& key, ByteView sealed) {
   return parse_catalog_record(record);
 }
 
+Bytes CatalogFile::seal(const Secret& key) const {
+  return seal_bytes(key, kName, encode(last_block).append(catalog.print()));
+}
+
 Result<CatalogFile> CatalogFile::read(Disk& disk, const Secret& key) {
   Bytes record;
   TERCET_TRY(read_sealed_file(disk, key, kName, [&](ByteView only) { record = only; }));

@@ -15,6 +15,7 @@ struct CatalogFile {
   static inline const std::string kName = "catalog";
 
   static Result<CatalogFile> parse(const Secret& key, ByteView sealed);
+  Bytes seal(const Secret& key) const;
   // These two block. The files that it names must have been finished.
   static Result<CatalogFile> read(Disk& disk, const Secret& key);
   static Result<> write(Disk& disk, const Secret& key, uint64_t last_block,

@@ -56,16 +56,19 @@ Result<> read_sealed(uint64_t size, const auto& read_at, const Secret& key, cons
 
 }  // namespace
 
+SealedFileWriter::SealedFileWriter(Disk* disk, const Secret& key, std::string name)
+    : disk_(disk), name_(std::move(name)), buffer_(Bytes(kSealedMagic) + Bytes(kStreamHeader, 0)) {
+  crypto_secretstream_xchacha20poly1305_init_push(&stream_, writable(buffer_, kSealedMagic.size()),
+                                                  key.data());
+}
+
 Result<SealedFileWriter> SealedFileWriter::create(Disk& disk, const Secret& key,
                                                   const std::string& name) {
-  SealedFileWriter writer(disk, name);
+  SealedFileWriter writer(&disk, key, name);
   auto file = disk.open(name + std::string(kUnfinishedSuffix));
   TERCET_TRY(file);
   writer.file_ = std::move(*file);
   TERCET_TRY(writer.file_->truncate(0));
-  writer.buffer_ = Bytes(kSealedMagic) + Bytes(kStreamHeader, 0);
-  crypto_secretstream_xchacha20poly1305_init_push(
-      &writer.stream_, writable(writer.buffer_, kSealedMagic.size()), key.data());
   return writer;
 }
 
@@ -106,6 +109,22 @@ Result<> read_sealed_file(Disk& disk, const Secret& key, const std::string& name
   const auto size = (*file)->size();
   TERCET_TRY(size);
   return read_sealed(*size, std::bind_front(&File::read, file->get()), key, name, visit);
+}
+
+Result<> verify_sealed_file(Disk& disk, const Secret& key, const std::string& name) {
+  const auto file = disk.open(name);
+  TERCET_TRY(file);
+  const auto size = (*file)->size();
+  TERCET_TRY(size);
+  return read_sealed(*size, std::bind_front(&File::reread, file->get()), key, name,
+                     [](ByteView) {});
+}
+
+Bytes seal_bytes(const Secret& key, const std::string& name, ByteView record) {
+  SealedFileWriter writer(nullptr, key, name);
+  writer.push(record, crypto_secretstream_xchacha20poly1305_TAG_MESSAGE);
+  writer.push("", crypto_secretstream_xchacha20poly1305_TAG_FINAL);
+  return std::move(writer.buffer_);
 }
 
 Result<> read_sealed_bytes(ByteView content, const Secret& key, const std::string& name,

@@ -24,7 +24,9 @@ class SealedFileWriter {
   uint64_t size() const { return written_ + buffer_.size(); }
 
  private:
-  SealedFileWriter(Disk& disk, std::string name) : disk_(&disk), name_(std::move(name)) {}
+  friend Bytes seal_bytes(const Secret& key, const std::string& name, ByteView record);
+
+  SealedFileWriter(Disk* disk, const Secret& key, std::string name);
   void push(ByteView record, unsigned char tag);
   Result<> write_buffer();
 
@@ -43,7 +45,12 @@ constexpr std::string_view kUnfinishedSuffix = ".new";
 Result<> read_sealed_file(Disk& disk, const Secret& key, const std::string& name,
                           const std::function<void(ByteView record)>& visit);
 
-// The same, for the content of such a file.
+// Blocks. Checks what the disk itself has, and not the page cache.
+Result<> verify_sealed_file(Disk& disk, const Secret& key, const std::string& name);
+
+// The content of such a file, with one record.
+Bytes seal_bytes(const Secret& key, const std::string& name, ByteView record);
+// As read_sealed_file(), for its content.
 Result<> read_sealed_bytes(ByteView content, const Secret& key, const std::string& name,
                            const std::function<void(ByteView record)>& visit);
 

@@ -102,10 +102,16 @@ void ArchiveRestorer::choose_succession(
                               order.name));
   }
   const Guest* listed = state_.find(order.name);
-  if (!listed || order.force || order.until) return seal(job, answered);
+  if (!listed || order.force) return seal(job, answered);
   job.catching_up = std::make_unique<ArchiveWait>(
       context_, state_, listed->id(), std::nullopt, [this, &job, answered](ArchiveWait::End end) {
         if (end != ArchiveWait::End::kBehind) return seal(job, answered);
+        if (const std::string damage = job.catching_up->damage(); !damage.empty()) {
+          return finish(job, refuse(Refusal::Kind::kUndone,
+                                    "the archive's copy of {} is damaged ({}). That is fetched "
+                                    "again while the guest serves: try again",
+                                    job.order.name, damage));
+        }
         finish(job,
                refuse(Refusal::Kind::kNotYet,
                       "the archive has yet to fetch the state of {}: try again", job.order.name));

@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kCaughtUpAnswerPatience = 3s;
 constexpr Duration kBetweenArchiveRounds = 250ms;
 constexpr Duration kTimeToCatchUp = 10s;
+constexpr Duration kLongestRereading = 90min;
 // Longer than a change of gateway takes.
 constexpr Duration kTimeToRecoverLog = 3s;
 
@@ -20,9 +21,13 @@ bool gateway_saves(const Guest& guest) {
 }  // namespace
 
 bool ArchiveWait::is_needed(const Guest& guest) {
-  return !guest.assignment().archivers.empty() && !guest.assignment().fresh &&
-         !(guest.report && guest.report->archive.value.is_fenced) &&
+  return !guest.assignment().archivers.empty() && !guest.assignment().fresh && !is_halted(guest) &&
          !(guest.is(GuestState::kServing) && guest.report->is_restoring);
+}
+
+bool ArchiveWait::is_halted(const Guest& guest) {
+  return !guest.assignment().archivers.empty() && guest.report &&
+         guest.report->archive.value.is_fenced;
 }
 
 bool ArchiveWait::seems_behind(const Guest& guest) {
@@ -39,10 +44,16 @@ ArchiveWait::ArchiveWait(const cluster::Context& context, const ClusterState& st
 
 void ArchiveWait::ask() {
   const Guest* guest = state_.find(guest_);
-  if (!guest || !is_needed(*guest)) return finish(End::kNoLog);
-  const Duration waited = context_.loop.now() - began_;
-  if (!ended_ && waited > kTimeToRecoverLog && !gateway_saves(*guest)) return finish(End::kNoLog);
-  if (waited > kTimeToCatchUp) return finish(End::kBehind);
+  if (!guest || !(is_needed(*guest) || is_halted(*guest))) return finish(End::kNoLog);
+  const RealTime now = context_.loop.now();
+  const bool has_no_log =
+      is_halted(*guest) ? ended_ || !copies_.empty()
+                        : !ended_ && now - began_ > kTimeToRecoverLog && !gateway_saves(*guest);
+  using enum archive::CopyState;
+  if (has_no_log && (has_copy(kSound) || !has_copy(kBeingRead)))
+    return finish(has_copy(kSound) || !has_copy(kDamaged) ? End::kNoLog : End::kBehind);
+  if (now - last_read_at_ > kTimeToCatchUp || now - began_ > kLongestRereading)
+    return finish(End::kBehind);
 
   const archive::AskCaughtUp question{succession_of(guest->record.spec), guest_,
                                       ended_.value_or(guest->assignment().epoch),
@@ -52,18 +63,35 @@ void ArchiveWait::ask() {
     const std::vector<ArchiverAddress> registered(archiver.address.empty() ? 0 : 1, archiver);
     polls_.push_back(archive::ArchiverPoll::ask(
         context_.loop, context_.network, registered, question, kCaughtUpAnswerPatience,
-        [this](const auto& answers) { on_answer(!answers.empty() && answers[0].second); }));
+        [this, id = archiver.id](const auto& answers) {
+          on_answer(id, answers.empty() ? archive::AskCaughtUp::Answer{} : answers[0].second);
+        }));
   }
 }
 
-void ArchiveWait::on_answer(bool has_caught_up) {
-  ++(has_caught_up ? caught_up_ : behind_);
+void ArchiveWait::on_answer(const std::string& archiver,
+                            const archive::AskCaughtUp::Answer& answer) {
+  copies_[archiver] = answer.copy;
+  if (answer.copy.state == archive::CopyState::kBeingRead) last_read_at_ = context_.loop.now();
+  ++(answer.has_caught_up ? caught_up_ : behind_);
   const size_t quorum = archive_quorum(polls_.size());
   if (caught_up_ == quorum) return finish(End::kCaughtUp);
   if (behind_ + quorum <= polls_.size()) return;
   if (ended_) return finish(End::kBehind);
+  if (behind_ + caught_up_ < polls_.size()) return;
   polls_.clear();
   next_round_->set(context_.loop.now() + kBetweenArchiveRounds);
+}
+
+bool ArchiveWait::has_copy(archive::CopyState state) const {
+  return std::ranges::any_of(copies_, [&](const auto& each) { return each.second.state == state; });
+}
+
+std::string ArchiveWait::damage() const {
+  for (const auto& [archiver, copy] : copies_) {
+    if (!copy.damage.empty()) return fmt::format("{}: {}", archiver, copy.damage);
+  }
+  return {};
 }
 
 void ArchiveWait::finish(End end) {

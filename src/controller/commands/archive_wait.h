@@ -1,5 +1,6 @@
 // Waits until a quorum of a guest's archivers can replay all that it has confirmed. A stop or a
-// replacement deletes the hosts' copies, so it must not go ahead of that.
+// replacement deletes the hosts' copies, so it must not go ahead of that. Each archiver first
+// rereads its copy, which takes minutes for a large ledger, and the wait lasts as long.
 
 #pragma once
 
@@ -13,13 +14,15 @@ class ArchiveWait {
  public:
   enum class End {
     kCaughtUp,
-    kBehind,
-    kNoLog,  // No gateway can recover the guest, so the archivers will get no more.
+    kBehind,  // Or damaged.
+    kNoLog,   // No gateway can recover the guest, so the archivers will get no more.
   };
   using OnEnd = std::function<void(End)>;
 
   // False if the guest can have confirmed nothing that its archivers could yet be given.
   static bool is_needed(const Guest& guest);
+  // True if it will give them no more, but its hosts may have the only sound copies.
+  static bool is_halted(const Guest& guest);
   // By its gateway's last report, which may be old.
   static bool seems_behind(const Guest& guest);
 
@@ -28,9 +31,13 @@ class ArchiveWait {
   ArchiveWait(const cluster::Context& context, const ClusterState& state, GuestId guest,
               std::optional<Epoch> ended, OnEnd on_end);
 
+  // What an archiver has found wrong with its copy. Empty if nothing.
+  std::string damage() const;
+
  private:
   void ask();
-  void on_answer(bool has_caught_up);
+  void on_answer(const std::string& archiver, const archive::AskCaughtUp::Answer& answer);
+  bool has_copy(archive::CopyState state) const;
   void finish(End end);
 
   const cluster::Context& context_;
@@ -39,6 +46,8 @@ class ArchiveWait {
   const std::optional<Epoch> ended_;
   OnEnd on_end_;
   const RealTime began_ = context_.loop.now();
+  RealTime last_read_at_ = began_;  // When an archiver last said that it was rereading its copy.
+  std::map<std::string, archive::CopyVerdict> copies_;  // By archiver, as it last answered.
   const std::unique_ptr<Timer> next_round_ = context_.loop.make_timer([this] { ask(); });
   // One for each archiver, so that a silent one holds nothing up.
   std::vector<std::unique_ptr<archive::ArchiverPoll>> polls_;

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "common/base/probe.h"
+#include "common/spec/replica_memory.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -18,6 +19,14 @@ tl::unexpected<Refusal> archive_is_behind(const std::string& name) {
                 name);
 }
 
+tl::unexpected<Refusal> archive_is_damaged(const std::string& name, const std::string& damage) {
+  return refuse(
+      Refusal::Kind::kConflict,
+      "{} was not stopped, since its copy in the archive is damaged ({}). That is fetched again "
+      "while it serves: try again. With --force it is stopped all the same, and may be lost",
+      name, damage);
+}
+
 }  // namespace
 
 void Stopper::start(const Guest& guest, Done<> done, const Actor& by, bool is_forced) {
@@ -26,7 +35,10 @@ void Stopper::start(const Guest& guest, Done<> done, const Actor& by, bool is_fo
   // No gateway takes an input before etcd says that the guest has started.
   if (guest.assignment().fresh) return finish(guest, std::move(done), by);
   Order order{std::move(done), by, !is_forced && ArchiveWait::is_needed(guest)};
-  if (order.awaits_archive && ArchiveWait::seems_behind(guest))
+  // A large ledger serves on while its archivers reread it.
+  const bool may_take_long =
+      most_cold_pages_of(guest.record.spec) > 0 || ArchiveWait::seems_behind(guest);
+  if (order.awaits_archive ? may_take_long : !is_forced && ArchiveWait::is_halted(guest))
     return let_archive_catch_up(guest.id(), std::move(order));
   fence(guest, std::move(order));
 }
@@ -36,10 +48,12 @@ void Stopper::let_archive_catch_up(GuestId id, Order order) {
   order.archive = std::make_unique<ArchiveWait>(
       context_, parts_.state, id, std::nullopt, [this, id, name](ArchiveWait::End end) {
         Order waited = std::move(catching_up_.extract(id).mapped());
-        waited.archive.reset();
+        const std::string damage = std::exchange(waited.archive, nullptr)->damage();
         const Guest* guest = parts_.state.find(id);
         if (!guest) return waited.done(no_such_guest(name));
-        if (end == ArchiveWait::End::kBehind) return waited.done(archive_is_behind(name));
+        if (end == ArchiveWait::End::kBehind)
+          return waited.done(damage.empty() ? archive_is_behind(name)
+                                            : archive_is_damaged(name, damage));
         waited.awaits_archive = end == ArchiveWait::End::kCaughtUp;
         fence(*guest, std::move(waited));
       });

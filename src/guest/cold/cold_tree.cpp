@@ -52,6 +52,15 @@ Result<uint32_t> ColdTree::next_page(uint32_t page) {
   return page;
 }
 
+Result<std::vector<uint32_t>> ColdTree::regions() {
+  std::vector<uint32_t> all;
+  for (Result<uint32_t> page = next_page(0);; page = next_page((all.back() + 1) * kRegionPages)) {
+    TERCET_TRY(page);
+    if (*page == kMaxPages) return all;
+    all.push_back(*page / kRegionPages);
+  }
+}
+
 Result<> ColdTree::link(TreePosition at, const PageRef& ref) {
   if (at == kRootPosition) {
     root_ = ref;

@@ -25,6 +25,8 @@ class ColdTree {
   Result<PageRef> find(TreePosition at);
   // The first from `page` on that is not zeros, or else kMaxPages. Requires: all is flushed.
   Result<uint32_t> next_page(uint32_t page);
+  // The indexes of those that are not zeros. Requires: all is flushed.
+  Result<std::vector<uint32_t>> regions();
 
   Result<> read(uint32_t page, PageBytes& into);
   // `hash` is that of `content`.

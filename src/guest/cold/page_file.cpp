@@ -298,7 +298,8 @@ Result<std::unique_ptr<File>> PageFile::open_for_scrubbing() {
   return open_();
 }
 
-void PageFile::scrub(File& own, std::vector<Damage> suspects) {
+bool PageFile::scrub(File& own, std::vector<Damage> suspects) {
+  bool are_sound = true;
   std::sort(suspects.begin(), suspects.end(),
             [](const Damage& one, const Damage& other) { return one.ref.slot < other.ref.slot; });
   for (std::span<const Damage> rest = suspects; !rest.empty();) {
@@ -313,11 +314,11 @@ void PageFile::scrub(File& own, std::vector<Damage> suspects) {
       PageBytes& page = stored[suspect.ref.slot - first];
       if (is_read && is_sound(suspect.at, suspect.ref.hash, page)) continue;
       note_damage(suspect.at, suspect.ref);
-      // health() keeps a failure.
-      if (read_slot(suspect.at, suspect.ref, page)) std::ignore = rewrite(suspect, page);
+      are_sound &= read_slot(suspect.at, suspect.ref, page) && rewrite(suspect, page);
     }
     rest = rest.subspan(count);
   }
+  return are_sound;
 }
 
 void PageFile::note_damage(TreePosition at, const PageRef& ref) {

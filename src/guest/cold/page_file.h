@@ -110,7 +110,8 @@ class PageFile : public std::enable_shared_from_this<PageFile> {
   // is first written again from the opening that is in use.
   Result<std::unique_ptr<File>> open_for_scrubbing();
   // Reads the disk itself. If the page cache alone has a sound copy, that is written again.
-  void scrub(File& own, std::vector<Damage> suspects);
+  // False if any suspect is left damaged.
+  bool scrub(File& own, std::vector<Damage> suspects);
   // These three take no I/O.
   std::vector<Damage> damage();
   uint64_t damage_found();

@@ -22,6 +22,10 @@ constexpr uint32_t kFanOut = 1 << kFanOutBits;
 constexpr uint8_t kRootLevel = 4;
 constexpr uint32_t kMaxPages = 1 << kFanOutBits * kRootLevel;
 
+// Long jobs on a tree go by regions: the 64 MiB beneath a node of this level.
+constexpr uint8_t kRegionLevel = 2;
+constexpr uint32_t kRegionPages = 1 << kFanOutBits * kRegionLevel;
+
 using PageBytes = std::array<char, kPageSize>;
 
 // The first 192 bits of a SHA-256.

@@ -9,6 +9,7 @@ namespace {
 struct ScrubWalk {
   PageFile& file;
   const uint32_t first_page;
+  const uint32_t end_page;
   size_t left;
   ScrubbedPages scrubbed;
   std::vector<PageFile::Damage> suspects;
@@ -17,7 +18,7 @@ struct ScrubWalk {
   bool visit(TreePosition at, const PageRef& ref) {
     const uint32_t shift = kFanOutBits * at.level;
     if (ref.hash.is_zero() || at.index < first_page >> shift) return true;
-    if (left == 0) {
+    if (left == 0 || at.index << shift >= end_page) {
       scrubbed.next_page = at.index << shift;
       return false;
     }
@@ -37,17 +38,18 @@ struct ScrubWalk {
 
 }  // namespace
 
-ScrubbedPages scrub_pages(const TreeVersion& version, uint32_t first_page, size_t most) {
+ScrubbedPages scrub_pages(const TreeVersion& version, uint32_t first_page, size_t most,
+                          uint32_t end_page) {
   PageFile& file = *version.file;
   const uint64_t found_before = file.damage_found();
   // A lack of descriptors passes, and health() keeps any other failure.
   const auto own = file.open_for_scrubbing();
   if (!own) return {};
-  ScrubWalk walk{file, first_page, most};
+  ScrubWalk walk{file, first_page, end_page, most};
   walk.visit(kRootPosition, version.root);
   walk.scrubbed.bytes = walk.suspects.size() * kPageSize;
-  file.scrub(**own, std::move(walk.suspects));
-  if (file.damage_found() != found_before) std::ignore = file.sync();
+  walk.scrubbed.are_sound = file.scrub(**own, std::move(walk.suspects));
+  if (file.damage_found() != found_before) walk.scrubbed.are_sound &= file.sync().has_value();
   return walk.scrubbed;
 }
 

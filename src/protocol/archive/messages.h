@@ -134,11 +134,24 @@ struct AskSeal {
   TERCET_FIELDS(succession, generation)
 };
 
+// What an archiver has found by rereading its copy of a guest.
+enum class CopyState : uint8_t { kAbsent, kBeingRead, kDamaged, kSound };
+
+struct CopyVerdict {
+  CopyState state = CopyState::kAbsent;
+  std::string damage;
+  TERCET_FIELDS(state, damage)
+};
+
 // Whether the archiver can replay the log of this epoch or a later one: all that it has been sent
 // or, with `to_its_end`, all that the gateway had saved when it let the guest go. It answers as
 // soon as that is so, and says no after a while.
 struct AskCaughtUp {
-  using Answer = bool;
+  struct Answer {
+    bool has_caught_up = false;  // Only with a sound copy.
+    CopyVerdict copy;
+    TERCET_FIELDS(has_caught_up, copy)
+  };
   GuestId succession;
   GuestId guest;
   Epoch epoch;

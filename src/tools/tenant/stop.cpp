@@ -59,7 +59,8 @@ void add_stop(Command root) {
       const std::string pattern =
           fmt::format("{}{}", verb.pattern, options.force ? "?force=true" : "");
       verb.pattern = pattern.c_str();
-      return cluster.call(verb, options.name);
+      // The archivers first reread all of a large ledger.
+      return cluster.call(verb, options.name, {}, /*timeout=*/2h);
     };
     TERCET_TRY(options.backup.empty() ? stop()
                                       : back_up_and_stop(cluster, options.name, options.backup,

@@ -1,0 +1,60 @@
+"""A real S3 store, on loopback."""
+
+import hashlib
+import json
+import os
+import pathlib
+import re
+import subprocess
+import tempfile
+
+from harness import BUILD, free_port, wait_until
+
+ACCESS_KEY, SECRET_KEY = "archiver", "a/secret+with:signs"
+
+
+class Store:
+    """SeaweedFS, with one bucket."""
+
+    def __init__(self, folder):
+        identity = {"name": "archiver", "credentials": [{"accessKey": ACCESS_KEY, "secretKey": SECRET_KEY}],
+                    "actions": ["Admin", "Read", "Write", "List"]}
+        (folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
+        ports = {f"{server}.port{kind}": free_port()
+                 for server in ("master", "volume", "filer", "s3") for kind in ("", ".grpc")}
+        self.bucket = f"http://127.0.0.1:{ports['s3.port']}/archive"
+        self.process = subprocess.Popen(
+            [BUILD / "seaweedfs/bin/weed", f"-logdir={folder}", "server", "-ip=127.0.0.1", "-ip.bind=127.0.0.1",
+             "-master.telemetry=false", f"-dir={folder}",
+             "-s3", f"-s3.config={folder}/s3.json", "-s3.port.iceberg=0", "-volume.max=100",
+             "-master.volumeSizeLimitMB=64", "-volume.minFreeSpace=0",
+             *(f"-{name}={port}" for name, port in ports.items())],
+            stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, cwd=folder)
+
+    def curl(self, path, *options, body=None):
+        return subprocess.run(["curl", "--silent", "--fail", "--aws-sigv4", "aws:amz:us-east-1:s3", "--user",
+                               f"{ACCESS_KEY}:{SECRET_KEY}", *options, self.bucket + path],
+                              input=body, capture_output=True, check=False)
+
+    def put(self, name, content):
+        self.curl("/" + name, "--request", "PUT", "--data-binary", "@-", "--header",
+                  f"x-amz-content-sha256: {hashlib.sha256(content).hexdigest()}", "--header",
+                  "Content-Type: application/octet-stream", body=content).check_returncode()
+
+    def objects(self):
+        """Their sizes, by name."""
+        listing = self.curl("?list-type=2").stdout.decode()
+        return {name: int(size) for name, size in re.findall(r"<Key>(.*?)</Key>.*?<Size>(\d+)</Size>", listing)}
+
+    def close(self):
+        self.process.kill()
+        self.process.wait()
+
+
+def start_store(test):
+    os.environ.update(AWS_ACCESS_KEY_ID=ACCESS_KEY, AWS_SECRET_ACCESS_KEY=SECRET_KEY, AWS_SESSION_TOKEN="",
+                      no_proxy="127.0.0.1")
+    store = Store(pathlib.Path(test.enterContext(tempfile.TemporaryDirectory())))
+    test.addCleanup(store.close)
+    wait_until("the bucket is made", lambda: store.curl("", "--request", "PUT").returncode == 0)
+    return store
