@@ -45,7 +45,7 @@ void ArchiveFeed::close_feeds() {
   for (Follower& follower : followers_) {
     if (follower.state == Follower::State::kClosed) continue;
     copy_new_entries();
-    send_entries(follower, /*is_last_chance=*/true);
+    send_entries(follower, Haste::kLastChance);
     links_.send(follower.archiver, spec_, epoch_, archive::CloseFeed{sequencer_.commit_index()});
     follower.state = Follower::State::kClosed;
   }
@@ -151,8 +151,14 @@ void ArchiveFeed::poll() {
     const bool has_much =
         follower.state == Follower::State::kFollowing && follower.sent < saved &&
         log_.weight_after(follower.sent) - log_.weight_after(saved) >= kWorthPackingEarly;
-    if (has_much || follower.sent < urgent_through_) send_entries(follower);
+    if (follower.sent < urgent_through_) {
+      send_entries(follower);
+    } else if (has_much) {
+      send_entries(follower, Haste::kMayGather);
+    }
   }
+  if (replayable_ < urgent_through_ && std::exchange(has_gathered_entries_, false))
+    links_.request_flush();
 }
 
 void ArchiveFeed::on_batch_due() {
@@ -185,7 +191,7 @@ void ArchiveFeed::open(Follower& follower) {
               archive::OpenFeed{spec_, sequencer_.commit_index()});
 }
 
-void ArchiveFeed::send_entries(Follower& follower, bool is_last_chance) {
+void ArchiveFeed::send_entries(Follower& follower, Haste haste) {
   if (follower.state != Follower::State::kFollowing) return;
   const Index saved = sequencer_.commit_index();
   TERCET_CHECK(saved <= log_.last());
@@ -194,13 +200,18 @@ void ArchiveFeed::send_entries(Follower& follower, bool is_last_chance) {
            log_.weight_after(follower.stored) - log_.weight_after(follower.sent) <
                kUnconfirmedBytes;
   };
-  while (follower.sent < saved && (is_last_chance || has_room())) {
+  while (follower.sent < saved && (haste == Haste::kLastChance || has_room())) {
     // What it has not confirmed has been dropped here, so its disk hangs. Send it no more.
     if (follower.stored < follower.sent && follower.stored + 1 < log_.first()) return;
     if (follower.sent + 1 < log_.first()) follower.stored = follower.sent = log_.first() - 1;
     const archive::SavedEntries& batch = pack_from(follower.sent + 1);
     follower.sent = batch.last;
-    links_.send(follower.archiver, spec_, epoch_, batch);
+    if (haste == Haste::kMayGather) {
+      has_gathered_entries_ = true;
+      links_.gather(follower.archiver, spec_, epoch_, batch);
+    } else {
+      links_.send(follower.archiver, spec_, epoch_, batch);
+    }
   }
 }
 

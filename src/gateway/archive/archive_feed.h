@@ -92,7 +92,8 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
   void close_feeds();
   bool is_prefix_of_log(const archive::StoredLog& stored) const;
   void on_stored(Follower& follower, const archive::StoredLog& stored);
-  void send_entries(Follower& follower, bool is_last_chance = false);
+  enum class Haste { kMayGather, kNow, kLastChance };
+  void send_entries(Follower& follower, Haste haste = Haste::kNow);
   const archive::SavedEntries& pack_from(Index first);
   void supply_snapshot(Follower& follower);
   void count_quorum();
@@ -115,6 +116,7 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
   protocol::EntryLog<EntryNote> log_;
   std::optional<protocol::ApplyCursor> cursor_;  // Once the epoch has begun.
   Index urgent_through_ = 0;
+  bool has_gathered_entries_ = false;  // Some that count as sent may still wait in the links.
   archive::SavedEntries last_packed_;
   Index replayable_ = 0;
   std::optional<RealTime> lagging_since_;  // When the entry after `replayable_` was seen.

@@ -8,6 +8,7 @@ namespace {
 // Silence is counted in periods, so that a gateway that was paused blames nobody.
 constexpr unsigned kPingArchiverAfter = 4;
 constexpr unsigned kCloseArchiverAfter = 16;
+constexpr size_t kWorthAnArchiveFrame = 512 << 10;  // Unpacked.
 constexpr size_t kFullArchiveFrame = 4 << 20;
 constexpr size_t kMaxArchiveBacklog = 32 << 20;
 constexpr size_t kBatchParts = 16;
@@ -45,6 +46,18 @@ void ArchiveLinks::send(const ArchiverAddress& to, const GuestSpec& guest, Epoch
   encode_to(channel.frame, succession_of(guest), guest.id, epoch, message);
   if (channel.frame.size() >= kFullArchiveFrame)
     channel.link->send(std::exchange(channel.frame, {}));
+  request_flush();
+}
+
+void ArchiveLinks::gather(const ArchiverAddress& to, const GuestSpec& guest, Epoch epoch,
+                          const archive::SavedEntries& entries) {
+  Channel& channel = channel_to(to);
+  channel.gathered_weight += entries.weight;
+  if (channel.gathered_weight >= kWorthAnArchiveFrame) return send(to, guest, epoch, entries);
+  encode_to(channel.frame, succession_of(guest), guest.id, epoch, archive::FromGateway(entries));
+}
+
+void ArchiveLinks::request_flush() {
   if (!std::exchange(is_flush_requested_, true)) loop_.defer(lifetime_.guard([this] { flush(); }));
 }
 
@@ -56,6 +69,7 @@ bool ArchiveLinks::is_congested(const ArchiverAddress& archiver) const {
 void ArchiveLinks::flush() {
   is_flush_requested_ = false;
   for (auto& [archiver, channel] : channels_) {
+    channel.gathered_weight = 0;
     if (!channel.frame.empty()) channel.link->send(std::exchange(channel.frame, {}));
   }
 }
@@ -89,6 +103,7 @@ void ArchiveLinks::on_period() {
   }
   for (const ArchiverAddress& archiver : silent) close(archiver);
   next_period_ = loop_.now() + kBatchPeriod;
+  request_flush();
   send_part_of_batch();
 }
 

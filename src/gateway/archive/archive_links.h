@@ -36,12 +36,19 @@ class ArchiveLinks {
   // It leaves at the end of this turn of the loop.
   void send(const ArchiverAddress& to, const GuestSpec& guest, Epoch epoch,
             const archive::FromGateway& message);
+  // For entries that nothing waits for. Each frame costs the archiver a sync, so they leave only
+  // with the next message, with the period's batch, or once enough of them have gathered.
+  void gather(const ArchiverAddress& to, const GuestSpec& guest, Epoch epoch,
+              const archive::SavedEntries& entries);
+  // All that has gathered leaves at the end of this turn of the loop.
+  void request_flush();
   bool is_congested(const ArchiverAddress& archiver) const;
 
  private:
   struct Channel {
     std::unique_ptr<Link> link;
     Bytes frame;
+    size_t gathered_weight = 0;  // Of the entries in `frame`.
     unsigned silent_periods = 0;
   };
 

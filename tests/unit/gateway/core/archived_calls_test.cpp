@@ -52,11 +52,14 @@ class ArchiveBatches : public Stage {
 
   // It is sent just after a batch has gone.
   Duration time_to_archive(size_t body_size) {
+    return time_to_archive({"GET", "/", "", Bytes(body_size, 'x')});
+  }
+  Duration time_to_archive(const Request& timed) {
     sim::Instant sent{};
-    for (const size_t size : {size_t{0}, body_size}) {
+    for (const Request& request : {Request{"GET", "/"}, timed}) {
       sent = world.scheduler.now();
       inputs_came_ = false;
-      send("", Await::kReply, Bytes(size, 'x'));
+      gateway->submit(spec.id, {"", request}, Await::kReply, [](const Answer&) {});
       EXPECT_TRUE(world.scheduler.run_until([&] { return inputs_came_; }, 1s));
     }
     return world.scheduler.now() - sent;
@@ -87,9 +90,27 @@ class ArchiveBatches : public Stage {
   bool inputs_came_ = false;
 };
 
-TEST_F(ArchiveBatches, WaitForTheirPeriodUnlessTheyHave32KiB) {
-  EXPECT_GT(time_to_archive(8 << 10), 200ms);
-  EXPECT_LT(time_to_archive(32 << 10), 50ms);
+TEST_F(ArchiveBatches, WaitForTheirPeriodUnlessTheyHave512KiB) {
+  for (const size_t size : {8 << 10, 32 << 10}) {
+    const Duration took = time_to_archive(size);
+    EXPECT_GT(took, 200ms);
+    EXPECT_LT(took, 300ms);
+  }
+  EXPECT_LT(time_to_archive(512 << 10), 50ms);
+}
+
+class ArchiveBatchesOfACaller : public ArchiveBatches {
+ protected:
+  ArchiveBatchesOfACaller() {
+    spec.name = "checkout";
+    spec.env = {"ISSUER_URL=http://issuer.test/"};
+    spec.mips = 10;  // So its call comes some ticks after the request's entry has been packed.
+  }
+};
+
+TEST_F(ArchiveBatchesOfACaller, LeaveOnceACallWaitsForThem) {
+  const Bytes charge = R"({"card":1,"amount":2,"note":")" + Bytes(32 << 10, 'x') + "\"}";
+  EXPECT_LT(time_to_archive({"POST", "/charge", "", charge}), 150ms);
 }
 
 }  // namespace
