@@ -64,7 +64,7 @@ inline __uint128_t Fingerprinter::compress(ByteView block) const {
   }
   if (block.empty()) return sum;
   char padded[kPairSize] = {};
-  std::ranges::copy(block, padded);
+  block.copy(padded, block.size());
   return sum + product(padded, key);
 }
 

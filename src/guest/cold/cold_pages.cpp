@@ -64,7 +64,7 @@ PageBytes ColdPages::read_once(uint32_t page) {
 
 void ColdPages::replace(uint32_t page, const PageBytes& content) {
   if (!is_frozen_ && !places_.contains(page)) return write_back(page, content);
-  std::ranges::copy(content, write(page));
+  std::copy_n(content.data(), content.size(), write(page));
 }
 
 void ColdPages::prefetch(uint32_t page) {

@@ -170,7 +170,7 @@ void StoreTree::set(ByteView key, std::optional<ByteView> value) {
   if (!pages_.check()) return;
   // Counters and balances seldom change their length, and then no other cell has to move.
   if (old && value && old->size() == stored.size()) {
-    std::ranges::copy(stored, pages_.change(leaf.page) + (old->data() - leaf.bytes.data()));
+    stored.copy(pages_.change(leaf.page) + (old->data() - leaf.bytes.data()), stored.size());
     return;
   }
 

@@ -141,6 +141,7 @@ void Savepoint::before_request(guest::Process& process, const GuestSpec& spec) {
 }
 
 void Savepoint::note_waking(const guest::Process& process, const guest::GuestEvent* event) {
+  if (!has_journal()) return;
   if (!event) return append(process, {.kind = Record::kTimeout}, {});
   append(process, {.kind = Record::kEvent, .value = event->id}, event->input.view());
 }

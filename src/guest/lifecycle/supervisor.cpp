@@ -150,10 +150,12 @@ void Supervisor::give_timer_event() {
 }
 
 void Supervisor::time_out() {
-  if (const auto overtaken = process_->overtaken_request()) return give_request({*overtaken});
-  if (const auto read = process_->request_about_to_be_read(); read && *read != plain_.suspect) {
-    TERCET_PROBE("replica: a server read a request after other work");
-    make_suspect(*read);
+  if (process_->is_server()) {
+    if (const auto overtaken = process_->overtaken_request()) return give_request({*overtaken});
+    if (const auto read = process_->request_about_to_be_read(); read && *read != plain_.suspect) {
+      TERCET_PROBE("replica: a server read a request after other work");
+      make_suspect(*read);
+    }
   }
   if (plain_.order && plain_.order->is_of_format3()) plain_.order->pace.on_timeout(*process_);
   savepoint_.note_waking(*process_, nullptr);

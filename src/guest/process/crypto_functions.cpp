@@ -91,7 +91,7 @@ class CryptoCall {
   }
 
   size_t write(ByteView bytes, uint64_t address) {
-    std::ranges::copy(bytes, context_.writable(address, bytes.size()));
+    bytes.copy(context_.writable(address, bytes.size()), bytes.size());
     return bytes.size();
   }
 

@@ -26,7 +26,7 @@ wasm::Value json_scan(ProcessContext& context, Arguments arguments) {
   if (size <= arguments[3]) {
     char* const out = context.writable(arguments[2], size);
     std::memcpy(out, scan.tokens.data(), tokens_size);
-    std::ranges::copy(scan.strings, out + tokens_size);
+    scan.strings.copy(out + tokens_size, scan.strings.size());
   }
   return size;
 }

@@ -168,7 +168,7 @@ struct ProcessContext {
 
   // Returns the size of `bytes`.
   size_t copy_if_fits(ByteView bytes, uint64_t address, uint64_t capacity) {
-    if (bytes.size() <= capacity) std::ranges::copy(bytes, writable(address, bytes.size()));
+    if (bytes.size() <= capacity) bytes.copy(writable(address, bytes.size()), bytes.size());
     return bytes.size();
   }
 

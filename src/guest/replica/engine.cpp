@@ -268,7 +268,10 @@ bool Engine::has_input_in_time() const {
 }
 
 VirtualTime Engine::braked_until() const {
-  if (!RequestBrake::is_near_a_limit(plain_.calls, limits(), requests().size())) [[likely]]
+  if (plain_.calls.outputs().empty() && requests().size() < OpenCalls::kLeastRequestLimit)
+      [[likely]]
+    return RequestBrake::kNoWait;
+  if (!RequestBrake::is_near_a_limit(plain_.calls, limits(), requests().size()))
     return RequestBrake::kNoWait;
   if (!format_rules::holds_requests_near_limits(format_) || is_halted())
     return RequestBrake::kNoWait;

@@ -18,8 +18,7 @@ class FillReporter {
     Emitter& emitter;
   };
 
-  FillReporter(Dependencies with, std::optional<Output> last)
-      : with_(with), last_(std::move(last)) {}
+  FillReporter(Dependencies with, std::optional<Output> last);
 
   void report(VirtualTime at);
   const std::optional<Output>& last() const { return last_; }
@@ -27,6 +26,7 @@ class FillReporter {
  private:
   Dependencies with_;
   std::optional<Output> last_;
+  GuestFill last_fill_;  // Its payload, decoded.
 };
 
 }  // namespace tercet::replica

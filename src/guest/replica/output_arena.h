@@ -17,7 +17,7 @@ class OutputArena {
       if (payload.size() > kLongestShared) return SharedBytes(Bytes(payload));
       begin_chunk();
     }
-    std::ranges::copy(payload, room_.begin());
+    payload.copy(room_.data(), payload.size());  // GCC 12's std::ranges::copy goes byte by byte.
     const ByteView kept(room_.data(), payload.size());
     room_ = room_.subspan(payload.size());
     return chunk_.slice(kept);

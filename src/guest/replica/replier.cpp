@@ -30,7 +30,8 @@ bool Replier::answer(uint64_t request, const Response& response, VirtualTime at)
 
 bool Replier::has_answers_due() const {
   return !plain_.owed.repeats.empty() ||
-         requests_.size() > OpenCalls::limits_of(supervisor_.spec()).requests ||
+         (requests_.size() > OpenCalls::kLeastRequestLimit &&
+          requests_.size() > OpenCalls::limits_of(supervisor_.spec()).requests) ||
          plain_.crashed != 0 || plain_.has_orphans || has_withheld_due() ||
          plain_.last_left_request.value != 0;
 }

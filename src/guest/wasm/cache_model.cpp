@@ -183,7 +183,7 @@ bool CacheModel::restore_pages(Decoder& saved) {
   saved.get(oldest_page_);
   if (bytes.size() % sizeof(Page) != 0 || bytes.size() > kMaxPages * sizeof(Page)) return false;
   pages_.resize(bytes.size() / sizeof(Page));
-  std::ranges::copy(bytes, reinterpret_cast<char*>(pages_.data()));
+  bytes.copy(reinterpret_cast<char*>(pages_.data()), bytes.size());
 
   const uint64_t last_page = of_code(limits::kCells * sizeof(Cell)) / kPageSize;
   uint16_t place = 0;

@@ -26,10 +26,14 @@ class OpenCalls {
   static constexpr size_t kMaxCalls = CallSettings::kMostOpenCalls;
   static constexpr size_t kMaxRequests = kMaxCalls / 3;
 
+  // No guest's `requests` is lower, so a step that has fewer open need not work its limits out.
+  static constexpr size_t kLeastRequestLimit = 8192;
+  static_assert(kLeastRequestLimit <= CallSettings::kUsualOpenCalls / 3);
+
   static Limits limits_of(const GuestSpec& spec) {
     constexpr Limit kOfFormat3{256, 4 << 20};
     if (!format_rules::has_partner_settings(spec.format))
-      return {kOfFormat3, {SIZE_MAX, SIZE_MAX}, kOfFormat3, 8192};
+      return {kOfFormat3, {SIZE_MAX, SIZE_MAX}, kOfFormat3, kLeastRequestLimit};
     // Placement counts a guest by its memory, so its calls, at 1 KiB each, may take half as much.
     const size_t affordable = std::max<size_t>(1024, size_t{spec.memory_mib} * 512);
     const size_t calls =

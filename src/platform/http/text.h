@@ -30,7 +30,7 @@ void append_all(Bytes& out, const Parts&... parts) {
   const size_t start = out.size();
   out.resize(start + (view_of(parts).size() + ...));
   char* next = out.data() + start;
-  ((next = std::ranges::copy(view_of(parts), next).out), ...);
+  ((next += view_of(parts).copy(next, ByteView::npos)), ...);
 }
 
 }  // namespace tercet::http
