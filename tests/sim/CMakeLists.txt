@@ -18,7 +18,7 @@ target_link_libraries(simulate PRIVATE tercet::fakes tercet::lab::audit tercet::
                                        CLI11::CLI11)
 set_property(SOURCE simulation.cpp large_body_stories.cpp notifier_story.cpp sibling_stories.cpp PROPERTY COMPILE_DEFINITIONS
              TERCET_TALLY_FOLDER="${CMAKE_CURRENT_BINARY_DIR}")
-set_property(SOURCE key_stories.cpp PROPERTY COMPILE_DEFINITIONS
+set_property(SOURCE key_rig.cpp PROPERTY COMPILE_DEFINITIONS
              TERCET_SPY="${PROJECT_BINARY_DIR}/guests/spy.wasm"
              TERCET_LATE_SPY="${CMAKE_CURRENT_BINARY_DIR}/late_spy.wasm")
 add_dependencies(simulate booking_tally_wasm cold_tally_wasm)
@@ -63,6 +63,12 @@ foreach(story four-seats-lose-a-host four-seats-lose-a-zone four-seats-lose-thre
 endforeach()
 add_test(NAME sim.key-after-a-drifting-sleep
          COMMAND simulate --story key-after-a-drifting-sleep --seeds 10)
+foreach(story upgrade-lost-module slow-suppliers)
+  add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 30)
+endforeach()
+add_test(NAME sim.zones COMMAND simulate --large --zones --first 2000170 --seeds 50)
+# In this one the guest is busy for as long as its first median is moved, unless it starts idle.
+add_test(NAME sim.busy-guest-hides-a-median COMMAND simulate --large --first 1022475 --seeds 1)
 add_test(NAME sim.four-seats COMMAND simulate --story four-seats --seeds 300)
 add_test(NAME sim.large COMMAND simulate --large --seeds 200)
 tercet_open_bug(large-guest-loses-two "inbound delivery pauses only briefly"
@@ -91,6 +97,8 @@ foreach(story key-by-a-pause key-by-a-crash)
   add_test(NAME sim.four-seats-${story}
            COMMAND simulate --large --story ${story}-briefly --first 2 --seeds 1)
 endforeach()
+add_test(NAME sim.noisy-machines
+         COMMAND simulate --story noisy-machines-briefly --first 1 --seeds 2)
 add_test(NAME sim.heavy-amid-noise COMMAND simulate --story heavy-amid-noise --first 2 --seeds 1)
 add_test(NAME sim.heavy-starts-in-a-row
          COMMAND simulate --story heavy-starts-in-a-row --first 2 --seeds 1)
@@ -173,7 +181,8 @@ foreach(story two-gateways-cut-from-the-hosts start-on-a-cut-gateway gateway-cut
 endforeach()
 add_test(NAME sim.zone-lost-with-little-cpu
          COMMAND simulate --story zone-lost-with-little-cpu --seeds 2)
-foreach(story site-lost fork-reviewed original-cut-off restores-race stop-and-restore one-archiver-lost archive-rots)
+foreach(story site-lost fork-reviewed original-cut-off restores-race stop-and-restore one-archiver-lost archive-rots
+              archive-rots-before-a-stop)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 50)
 endforeach()
 add_test(NAME sim.archived COMMAND simulate --archived --seeds 100)

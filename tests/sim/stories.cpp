@@ -22,6 +22,7 @@
 #include "sim/key_stories.h"
 #include "sim/large_body_stories.h"
 #include "sim/many_tenants.h"
+#include "sim/noisy_machines.h"
 #include "sim/noisy_neighbour.h"
 #include "sim/notifier_story.h"
 #include "sim/parking_story.h"
@@ -145,6 +146,33 @@ uint64_t learner_stalls(uint64_t seed, bool tracing) {
   run.pass(run.random.between(0ms, 500ms));
   nemesis.kill(*seats[0], kForGood);
   run.pass(5s);
+  return conclude(run, nemesis, 2s);
+}
+
+// A seat falls behind on a host that is heard, and each learner waits 1.5 s for its suppliers.
+// Another host would wait as long, so one learner must be allowed to finish.
+uint64_t slow_suppliers(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_roomy_setup(seed);
+  setup.fleet.hosts = setup.fleet.labels = 12;
+  setup.needs_three_seats = true;
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  warm_up(run);
+  run.pass(2s);
+  const GuestId guest = run.census.guests().begin()->first;
+  const std::vector<Machine*> seats = seats_of(run, guest);
+  send_burst(run, 100, 6s);
+  nemesis.cut(nemesis.some_gateway().name, seats[0]->name, kForGood);
+  std::set<HostId> hindered;
+  const auto hinder = [&] {
+    const Assignment& assignment = run.census.find(guest)->assignment;
+    for (const std::optional<Learner>& built : {assignment.learner, {assignment.reserve}}) {
+      if (!built || !hindered.insert(built->member.host).second) continue;
+      for (const Machine* seat : seats) nemesis.cut(seat->name, built->member.host.value, 1500ms);
+    }
+    return false;
+  };
+  run.world.scheduler.run_until(hinder, 8s);
   return conclude(run, nemesis, 2s);
 }
 
@@ -614,6 +642,8 @@ constexpr std::array kStories = {
     Story{"key-behind-a-backlog-briefly", 0, for_minutes<key_behind_a_backlog, 2>},
     Story{"key-behind-a-start", 0, for_minutes<key_behind_a_start, 60>},
     Story{"key-behind-a-start-briefly", 0, for_minutes<key_behind_a_start, 12>},
+    Story{"noisy-machines", 0, for_minutes<noisy_machines, 60>},
+    Story{"noisy-machines-briefly", 0, for_minutes<noisy_machines, 10>},
     Story{"key-on-any-rung", 0, key_on_any_rung},
     Story{"key-by-a-pause", 0, for_minutes<key_by_a_pause, 60>},
     Story{"key-by-a-pause-briefly", 0, for_minutes<key_by_a_pause, 4>},
@@ -647,6 +677,7 @@ constexpr std::array kStories = {
     Story{"upgrade-outlives", 0, upgrade_outlives_gateway},
     Story{"upgrades-unheard", 0, upgrades_unheard},
     Story{"upgrade-old-disk", 0, upgrade_and_old_disk},
+    Story{"upgrade-lost-module", 0, upgrade_and_lost_module},
     Story{"full-store", 0, full_store_among_faults},
     Story{"cold-pages-rot-in-turn", 0, cold_pages_rot_in_turn},
     Story{"cold-pages-rot-everywhere", 0, cold_pages_rot_everywhere},
@@ -660,6 +691,7 @@ constexpr std::array kStories = {
     Story{"stop-and-restore", 0, stops_lose_nothing},
     Story{"one-archiver-lost", 0, one_archiver_is_lost},
     Story{"archive-rots", 0, archive_rots},
+    Story{"archive-rots-before-a-stop", 0, archive_rots_before_a_stop},
     Story{"many-tenants", 0, many_tenants},
     Story{"hostile-host", 0, hostile_host},
     Story{"hostile-host-in-recovery", 0, hostile_host_in_recovery},
@@ -689,6 +721,7 @@ constexpr std::array kStories = {
     Story{"etcd-lost", 0, etcd_lost},
     Story{"tokens-and-full-keys", 0, tokens_and_full_keys},
     Story{"learner-stalls", 0, learner_stalls},
+    Story{"slow-suppliers", 0, slow_suppliers},
     Story{"learners-unreachable", 0, learners_unreachable},
 };
 
