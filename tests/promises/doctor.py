@@ -323,6 +323,12 @@ def one_gateway_sends_a_call_twice(record):
     _call_again(record, -0.001)
 
 
+@forges("sent-at-most-once")
+def a_call_is_repeated_though_that_is_not_safe(record):
+    record.guests["till"].may_repeat_calls = False
+    _call_again(record, -0.001)
+
+
 @forges("share-one-host")
 def a_learner_makes_a_second_shared_host(record):
     first, second = _status(record)["guests"][:2]
@@ -713,8 +719,13 @@ def a_guest_is_suspended_for_its_slips(record):
 
 
 @forges("bits-lengthen-the-deadline")
-def a_guest_that_owes_33_bits_waits_no_longer(record):
-    _stand(record, (0, {"bits_owed": 33}))
+def a_guest_that_owes_55_bits_waits_no_longer(record):
+    _stand(record, (0, {"bits_owed": 55}))
+
+
+@forges("bits-lengthen-the-deadline")
+def a_guest_that_owes_33_bits_waits_16_ms(record):
+    _stand(record, (0, {"bits_owed": 33, "least_rung": 2, "rung": 2}))
 
 
 @forges("bits-lengthen-the-deadline")
