@@ -66,6 +66,7 @@ add_test(NAME sim.key-after-a-drifting-sleep
 foreach(story upgrade-lost-module slow-suppliers)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 30)
 endforeach()
+add_test(NAME sim.flood-on-slow-disks COMMAND simulate --story flood-on-slow-disks --seeds 6)
 add_test(NAME sim.zones COMMAND simulate --large --zones --first 2000170 --seeds 50)
 add_test(NAME sim.zones-many-tenants COMMAND simulate --large --zones --story many-tenants --seeds 20)
 # In this one the guest is busy for as long as its first median is moved, unless it starts idle.

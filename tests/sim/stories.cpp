@@ -96,6 +96,30 @@ uint64_t slow_chaos(uint64_t seed, bool tracing) {
   return endure({8, 3s, 6s, 0, /*slow_guests=*/true}, seed, tracing);
 }
 
+// A seat is lost amid bodies of 1 MB, on the slowest disks that `flood` can draw. Its replacement
+// must be built while those inputs pile up, and another fault may come.
+uint64_t flood_on_slow_disks(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  setup.fleet.pace.bulk = 30ms;
+  setup.spec.memory_mib = 8;
+  setup.spec.mips = 200;
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  warm_up(run);
+  const uint64_t loss_at = run.random.below(5);
+  for (uint64_t round = 0; round < 5; ++round) {
+    for (int sent = 0; sent < 5; ++sent)
+      run.clients.send(guest, kTallyCount, 0, {.padding = 1'000'000});
+    run.pass(run.random.between(0ms, 15ms));
+    if (round == loss_at) nemesis.cut_power(nemesis.some_seat(), kForGood);
+    if (seed % 2 == 1) nemesis.strike();
+    run.pass(run.random.spread(200us, 1s));
+  }
+  run.pass(3s);
+  return conclude(run, nemesis, seed % 2 == 0 ? std::optional(2s) : std::nullopt);
+}
+
 uint64_t host_lost(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_setup(seed));
   Nemesis nemesis(run);
@@ -580,6 +604,7 @@ constexpr std::array kStories = {
     Story{"melee", 720, melee},
     Story{"siege", 56, siege},
     Story{"flood", 4, flood},
+    Story{"flood-on-slow-disks", 0, flood_on_slow_disks},
     Story{"slow-chaos", 60, slow_chaos},
     Story{"slow-request", 40, slow_request},
     Story{"learner-starves", 10, learner_starves},
