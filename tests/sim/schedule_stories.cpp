@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <map>
 
 #include "common/base/probe.h"
@@ -156,22 +157,32 @@ void keep_guest_busy(Telling& telling, uint32_t mips) {
     run.clients.send(telling.guest, kTallyCompute, 400'000, {});
 }
 
-// Beyond its burst each late step leaves a guest a rung higher, until it has paid off a slip.
-void demand_within_budget(const Simulation& run, const Observation& seen) {
+void demand_at_most(size_t over_burst, const std::vector<trace::Slipped>& charges,
+                    const Simulation& run) {
   const Timing& timing = run.timing();
-  std::vector<trace::Slipped> charges = seen.charges;
-  std::erase_if(charges,
-                [](const trace::Slipped& slip) { return slip.kind != SlipKind::kLateStep; });
-  for (size_t first = 0; first < charges.size() && !seen.gateway_changed; ++first) {
+  for (size_t first = 0; first < charges.size(); ++first) {
     for (size_t last = first; last < charges.size(); ++last) {
       // The gates' ticks and the anchors are a little apart.
       const Duration span =
           charges[last].at - charges[first].at + timing.delay + timing.deadline + timing.tick;
-      const size_t allowed = timing.slip_burst + top_rung(timing) + span / timing.slip_refill;
+      const size_t allowed = timing.slip_burst + over_burst + span / timing.slip_refill;
       if (last - first < allowed + (first > 0)) continue;
       run.narration.violation("{} slips in {} s", last - first + 1, to_seconds(span));
     }
   }
+}
+
+// Beyond its burst each late step leaves a guest a rung higher, until it has paid off a slip. That
+// spaces out slips of every kind, though one stall can make several kinds at once.
+void demand_within_budget(const Simulation& run, const Observation& seen) {
+  if (seen.gateway_changed) return;
+  const Timing& timing = run.timing();
+  const size_t rungs_under_a_refill =
+      std::bit_width(static_cast<uint64_t>(timing.slip_refill / timing.tick));
+  std::map<SlipKind, std::vector<trace::Slipped>> by_kind;
+  for (const trace::Slipped& slip : seen.charges) by_kind[slip.kind].push_back(slip);
+  for (const auto& [kind, charges] : by_kind) demand_at_most(rungs_under_a_refill, charges, run);
+  demand_at_most(top_rung(timing), seen.charges, run);
 }
 
 // The guest computes in bursts, which keep one busy host late. Then a second host is paused.
