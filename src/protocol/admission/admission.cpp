@@ -9,12 +9,22 @@ namespace {
 
 constexpr Duration kGrid = 64ms;
 constexpr Duration kLongestQueueAtCut = 512ms;
-constexpr Duration kPeriodInDebt = 16s;
-constexpr Duration kPeriodAfterALateStep = 256s;
-// Of the measured rate. A late step may be only a stall, so many of them cut no deeper than one.
-constexpr double kShareAfterALateStep = 0.85;
 constexpr Duration kCalmToLift = 3s;
-constexpr Duration kEaseToLift = 2s;
+// A seat is measured over a fraction of a second, which one garbage collection can fill. So a cut
+// leaves this share of what the hosts have run for seconds, unless the last one has just failed.
+constexpr double kLeastShareOfCarried = 0.85;
+constexpr Duration kCutFailsWithin = 1s;
+// Each question may be charged, and a wrong yes brings a cut. So they back off, up to the time in
+// which a guest usually pays off a slip, and after one yes they ask for much room.
+constexpr Duration kFirstRoomQuestion = 1s;
+constexpr Duration kLatestRoomQuestion = 20s;
+constexpr double kQueuedShareWithRoom = 0.25;
+constexpr double kQueuedShareWithMuchRoom = 0.02;
+constexpr double kDeepCut = 0.7;
+constexpr Duration kPeriodWithRoom = 2s;
+// With no questions, an overshoot shows only after 2 s. This period bounds it to about twice the
+// capacity, and still gives a load back no later than the latest question would.
+constexpr Duration kPeriodUnasked = 8s;
 
 }  // namespace
 
@@ -42,13 +52,18 @@ void Admission::set_voting_seats(Slots seats, Slots zone_mates) {
 void Admission::on_progress(Slot slot, const SeatProgress& progress, VirtualTime now) {
   if (!voting_.seats[slot]) return;
   const auto [saved, reached] = progress;
-  using enum SeatLoad::Limit;
-  const SeatLoad::Limit if_cut = budget_.is_strict(now) ? kCutAndStrict : kCut;
-  seats_[slot].on_report(
+  const SeatLoad::Report report =
       reached ? SeatLoad::Report{budget_.admitted_before_batch_at(*reached), *reached,
                                  std::max(0ns, saved - *reached)}
-              : SeatLoad::Report{budget_.admitted_before(saved + tick_), saved + tick_},
-      is_cut() ? if_cut : kNone, now);
+              : SeatLoad::Report{budget_.admitted_before(saved + tick_), saved + tick_};
+  SeatLoad& seat = seats_[slot];
+  seat.on_report(report, seat.has_a_queue() ? tolerance(now) : SeatLoad::Tolerance{}, now);
+}
+
+SeatLoad::Tolerance Admission::tolerance(VirtualTime now) const {
+  using enum SeatLoad::Load;
+  if (is_cut()) return {budget_.is_strict(now) ? kCutAndStrict : kCut, allowance_};
+  return {budget_.has_load_risen(now) ? kRisen : kSteady};
 }
 
 void Admission::on_stall(Duration length, VirtualTime end) {
@@ -59,79 +74,93 @@ size_t Admission::count_able(double rate, VirtualTime now) const {
   return voting_.count(slots_where([&](Slot slot) { return seats_[slot].can_run(rate, now); }));
 }
 
-size_t Admission::count_at_ease_since(VirtualTime time) const {
-  return voting_.count(slots_where([&](Slot slot) { return seats_[slot].busy_at() < time; }));
-}
-
 bool Admission::has_had_a_queue(VirtualTime now) const {
-  return is_cut() || (voting_.seats.count() >= kSeats && count_at_ease_since(now - 1s) < kQuorum);
+  const auto is_at_ease = [&](Slot slot) { return seats_[slot].busy_at() < now - 1s; };
+  return is_cut() ||
+         (voting_.seats.count() >= kSeats && voting_.count(slots_where(is_at_ease)) < kQuorum);
 }
 
-// While a seat is down nothing is delivered, so the others have nothing to fall behind with.
+// While a seat is down nothing is delivered, so the others have nothing to fall behind with. And a
+// burst within the limit that the seats were measured for is no reason to measure them again.
 bool Admission::is_any_seat_overloaded(VirtualTime now) const {
   const auto is_measured = [&](const SeatLoad& seat) { return seat.is_measured(now); };
   return std::ranges::any_of(seats_, is_measured) && voting_.seats.count() >= kSeats &&
-         !asks_nothing() && count_able(budget_.load(now), now) < voting_.count(voting_.seats);
+         !(budget_.grows_slowly() && budget_.holds_a_burst(now)) &&
+         count_able(budget_.load(now), now) < voting_.count(voting_.seats);
 }
 
-// Each question may be charged, so after a no the next waits half as long again.
-VirtualTime Admission::asks_to_lift_at() const {
-  if (!is_cut()) return kNever;
-  const VirtualTime calm_since = budget_.refused_at();
-  const VirtualTime again = calm_since + (lift_refused_at_ - calm_since) * 3 / 2;
-  return std::max(calm_since + kCalmToLift, std::min(again, budget_.outgrown_at() + kCalmToLift));
+VirtualTime Admission::lifts_at() const {
+  return is_cut() ? budget_.refused_at() + kCalmToLift : kNever;
 }
 
-VirtualTime Admission::next_look(VirtualTime now) const {
-  const VirtualTime due = is_any_seat_overloaded(now) ? now : asks_to_lift_at();
+VirtualTime Admission::lets_grow_at(bool may_ask_seats) const {
+  if (!budget_.grows_slowly()) return kNever;
+  return may_ask_seats ? next_room_question_ : queue_gone_at_;
+}
+
+VirtualTime Admission::next_look(VirtualTime now, bool may_ask_seats) const {
+  const VirtualTime due = may_ask_seats && is_any_seat_overloaded(now)
+                              ? now
+                              : std::min(lifts_at(), lets_grow_at(may_ask_seats));
   return due == kNever ? kNever : round_up(std::max(due, now), grid_);
 }
 
 std::optional<Admission::Change> Admission::look(const Meter& meter, Duration late_by,
                                                  VirtualTime now) {
   TERCET_CHECK(now == round_down(now, grid_));
-  if (is_any_seat_overloaded(now)) {
+  if (meter && is_any_seat_overloaded(now)) {
     const size_t able = count_able(budget_.load(now), now);
     meter(able);
     if (able < kQuorum) return cut(meter, late_by, now);
   }
-  if (now < asks_to_lift_at()) return std::nullopt;
-  // Hosts that often have a short queue, and never a long one, must not keep the guest on its rung.
-  if (now < budget_.outgrown_at() + kCalmToLift && !owes_much_) {
-    const size_t at_ease = count_at_ease_since(now - kEaseToLift);
-    meter(at_ease);
-    lift_refused_at_ = now;
-    if (at_ease < kQuorum) return std::nullopt;
+  if (now >= lifts_at()) {
+    budget_.lift();
+    return Change{};
   }
-  budget_.lift();
+  if (now < lets_grow_at(meter != nullptr) || (meter && !has_room(meter, now))) return std::nullopt;
+  budget_.let_grow(meter ? kPeriodWithRoom : kPeriodUnasked, now);
   return Change{};
+}
+
+bool Admission::has_room(const Meter& meter, VirtualTime now) {
+  const double most = has_found_room_ ? kQueuedShareWithMuchRoom : kQueuedShareWithRoom;
+  const size_t seats =
+      voting_.count(slots_where([&](Slot slot) { return seats_[slot].queued_share() < most; }));
+  meter(seats);
+  between_room_questions_ =
+      std::min((seats >= kQuorum ? 4 : 2) * between_room_questions_, kLatestRoomQuestion);
+  next_room_question_ = now + between_room_questions_;
+  has_found_room_ |= seats >= kQuorum;
+  return seats >= kQuorum;
 }
 
 Admission::Change Admission::cut(const Meter& meter, Duration late_by, VirtualTime now) {
   const double load = budget_.load(now);
+  const Duration queued_for = std::clamp(late_by, kAllowance, kLongestQueueAtCut);
+  const double least = now < queue_gone_at_ + kCutFailsWithin
+                           ? 0
+                           : kLeastShareOfCarried * budget_.carried(queued_for, now);
   uint32_t size = kCutShares.size() - 1;
-  for (; size > 0; --size) {
+  for (; size > 0 && kCutShares[size - 1] * load >= least; --size) {
     const size_t able = count_able(kCutShares[size] * load, now);
     meter(able);
     if (able >= kQuorum) break;
   }
-  for (SeatLoad& seat : seats_) seat.start_over(budget_.admitted());
-  must_measure_ = false;
-  measured_rate_ = kCutShares[size] * load;
-  limit_to(measured_rate_, owes_much_ ? kPeriodInDebt : 0ns, late_by, now);
+  limit_to(kCutShares[size] * load, queued_for, now);
   return {size, queue_gone_at_};
 }
 
-void Admission::on_late_step(Duration late_by, VirtualTime now) {
-  if (!asks_nothing() || now < queue_gone_at_ || !budget_.is_strict(now)) return;
-  must_measure_ = budget_.load(now) < measured_rate_ && late_by > kLongestQueueAtCut;
-  limit_to(kShareAfterALateStep * measured_rate_, kPeriodAfterALateStep, late_by, now);
-}
-
-void Admission::limit_to(double rate, Duration least_period, Duration late_by, VirtualTime now) {
-  const Duration queued_for =
-      std::clamp(late_by, kAllowance, owes_much_ ? 4 * kLongestQueueAtCut : kLongestQueueAtCut);
-  queue_gone_at_ = budget_.cut(rate, queued_for, now, least_period);
+void Admission::limit_to(double rate, Duration queued_for, VirtualTime now) {
+  for (SeatLoad& seat : seats_) seat.start_over(budget_.admitted());
+  // Only a deep cut may be far off, and any other keeps the backoff of those before it.
+  if (!is_cut() || rate < kDeepCut * highest_rate_) {
+    between_room_questions_ = kFirstRoomQuestion;
+    highest_rate_ = rate;
+    has_found_room_ = false;
+  }
+  highest_rate_ = std::max(highest_rate_, rate);
+  queue_gone_at_ = budget_.cut(rate, queued_for, now);
+  next_room_question_ = queue_gone_at_ + between_room_questions_;
 }
 
 }  // namespace tercet::protocol

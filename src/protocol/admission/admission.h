@@ -11,7 +11,13 @@
 //
 // Hosts that are nine tenths busy often miss a deadline. So a guest that is cut keeps a rung that
 // leaves room for a short queue: its *allowance*. The cut is *lifted*, and the allowance with it,
-// once nothing has been refused for 3 s and two seats are at ease.
+// once nothing has been refused for 3 s.
+//
+// While requests are still refused, the limit grows as soon as two seats have *room*: they have
+// seldom had a queue under it.
+//
+// Invariant: no debt to the leak meter makes a cut, or keeps a limit down. Seats that may not be
+// asked are taken to have room.
 #pragma once
 
 #include <functional>
@@ -35,10 +41,12 @@ class Admission {
     std::optional<VirtualTime> reached;  // Empty if it has run that entry too.
   };
   struct Change {
-    uint32_t size = kLifted;  // Or an index into kCutShares.
+    // An index into kCutShares, or kLifted. A guest that is still being refused is not lifted at
+    // once: it stays cut, and its limit grows quickly.
+    uint32_t size = kLifted;
     VirtualTime queue_gone_at;
   };
-  // Hears each answer: how many seats said yes.
+  // Hears each answer: how many seats said yes. With an empty one, the seats are asked nothing.
   using Meter = std::function<void(size_t seats)>;
 
   explicit Admission(Duration tick);
@@ -49,9 +57,8 @@ class Admission {
   void on_backlog(OwnBacklog backlog, VirtualTime sampled_at, VirtualTime now);
   OwnBacklog backlog() const { return backlog_; }
 
-  // Questions cost bits. While the guest owes the meter many, its limit grows slowly, and once it
-  // is cut nothing more is asked: it goes by its late steps.
-  void set_owes_much(bool owes_much) { owes_much_ = owes_much; }
+  // A longer allowance has room for a longer queue before the next cut.
+  void set_allowance(Duration allowance) { allowance_ = allowance; }
   void set_voting_seats(Slots seats, Slots zone_mates = {});
   void on_progress(Slot slot, const SeatProgress& progress, VirtualTime now);
   // Delivery has been held up for so long, until `end`.
@@ -59,21 +66,20 @@ class Admission {
   // Whether two seats have lately had a queue, even too little for a cut. This is not public.
   bool has_had_a_queue(VirtualTime now) const;
 
-  // The first tick on which look() has something to ask, or kNever.
-  VirtualTime next_look(VirtualTime now) const;
+  // The first tick on which look() has something to do, or kNever.
+  VirtualTime next_look(VirtualTime now, bool may_ask_seats = true) const;
   // Requires: next_look(now) <= now. The guest's outputs are `late_by` behind their deadline.
   std::optional<Change> look(const Meter& meter, Duration late_by, VirtualTime now);
-  // Outputs have left on a higher rung than before, which is public.
-  void on_late_step(Duration late_by, VirtualTime now);
 
  private:
-  bool asks_nothing() const { return is_cut() && owes_much_ && !must_measure_; }
-  void limit_to(double rate, Duration least_period, Duration late_by, VirtualTime now);
+  SeatLoad::Tolerance tolerance(VirtualTime now) const;
   size_t count_able(double rate, VirtualTime now) const;
-  size_t count_at_ease_since(VirtualTime time) const;
   bool is_any_seat_overloaded(VirtualTime now) const;
-  VirtualTime asks_to_lift_at() const;
+  VirtualTime lifts_at() const;
+  VirtualTime lets_grow_at(bool may_ask_seats) const;
+  bool has_room(const Meter& meter, VirtualTime now);
   Change cut(const Meter& meter, Duration late_by, VirtualTime now);
+  void limit_to(double rate, Duration queued_for, VirtualTime now);
 
   const Duration tick_;
   const Duration grid_;
@@ -81,11 +87,12 @@ class Admission {
   OwnBacklog backlog_ = OwnBacklog::kNone;
   Quorum voting_;
   PerSlot<SeatLoad> seats_;
-  VirtualTime lift_refused_at_;
-  bool owes_much_ = false;
-  bool must_measure_ = false;  // It is very late even below that rate, so the capacity has fallen.
-  double measured_rate_ = 0;   // Of the last cut that asked the seats.
-  VirtualTime queue_gone_at_;
+  Duration allowance_ = kAllowance;
+  VirtualTime queue_gone_at_ = VirtualTime(-1h);  // Of the last cut.
+  double highest_rate_ = 0;                       // Of any cut since the last deep one.
+  bool has_found_room_ = false;                   // Since then.
+  VirtualTime next_room_question_;
+  Duration between_room_questions_{};
 };
 
 }  // namespace tercet::protocol

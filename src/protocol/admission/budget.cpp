@@ -24,16 +24,13 @@ constexpr double kAlwaysTried = 128;
 
 constexpr Duration kPeriodOfGuest = 1s;
 constexpr Duration kGuestsLimitLasts = 2s;  // After the last refusal.
-// Each cut may cost the leak meter some bits, so cuts that confirm the last come ever more seldom.
-constexpr Duration kFirstPeriodOfHosts = 2s;
-constexpr Duration kLongestPeriodOfHosts = 256s;
-constexpr double kSameCapacityWithin = 4.0 / 3;
-constexpr int kPeriodsToOutgrow = 4;
+constexpr Duration kSlowPeriodOfHosts = 256s;
 constexpr int kPeriodsToNoLimit = 6;
 
 constexpr Duration kShortestWindow = 256ms;
 constexpr Duration kHistory = 16 * kShortestWindow;
 constexpr uint64_t kSmallestSurge = 32;
+constexpr double kRise = 1.4;
 constexpr double kLeastLoad = 16;
 
 }  // namespace
@@ -103,8 +100,16 @@ bool AdmissionBudget::is_strict(VirtualTime now) const {
   return is_strict_ && passed < kMostOffered && rate_ * to_seconds(passed) < offered_;
 }
 
+bool AdmissionBudget::holds_a_burst(VirtualTime now) const {
+  return level_ - rate_ * to_seconds(std::max(0ns, now - drained_at_)) > strict_depth();
+}
+
+double AdmissionBudget::strict_depth() const {
+  return 2 + rate_ * to_seconds(std::max(kStrictDepth, tick_));
+}
+
 double AdmissionBudget::depth() const {
-  if (is_strict_) return 2 + rate_ * to_seconds(std::max(kStrictDepth, tick_));
+  if (is_strict_) return strict_depth();
   const double usual = 2 + rate_ * to_seconds(kUsualDepth);
   return by_guest_ || by_hosts_ ? usual : std::max(usual, kAlwaysTried);
 }
@@ -137,23 +142,22 @@ void AdmissionBudget::on_queue_gone(VirtualTime sampled_at, VirtualTime now) {
   level_ = depth() / 2;
 }
 
-VirtualTime AdmissionBudget::cut(double rate, Duration queued_for, VirtualTime now,
-                                 Duration least_period) {
+VirtualTime AdmissionBudget::cut(double rate, Duration queued_for, VirtualTime now) {
   TERCET_CHECK(rate > 0);
-  const bool confirms = by_hosts_ && rate < by_hosts_->first_rate * kSameCapacityWithin &&
-                        rate > by_hosts_->first_rate / kSameCapacityWithin;
-  by_hosts_ = {
-      rate, now,
-      confirms ? std::min(2 * by_hosts_->period, kLongestPeriodOfHosts) : kFirstPeriodOfHosts};
-  by_hosts_->period = std::max(by_hosts_->period, least_period);
+  by_hosts_ = {rate, now, kSlowPeriodOfHosts};
   become_strict(now);
   const double queued = admitted_ - admitted_before(now - queued_for);
   level_ = depth() + queued;
   return round_up(now + std::chrono::duration_cast<Duration>(queued / rate * 1s), tick_);
 }
 
-VirtualTime AdmissionBudget::outgrown_at() const {
-  return by_hosts_.value().since + kPeriodsToOutgrow * by_hosts_->period;
+bool AdmissionBudget::grows_slowly() const {
+  return by_hosts_ && by_hosts_->period == kSlowPeriodOfHosts;
+}
+
+void AdmissionBudget::let_grow(Duration period, VirtualTime now) {
+  TERCET_CHECK(period < kSlowPeriodOfHosts);
+  by_hosts_ = {by_hosts_.value().rate_at(now), now, period};
 }
 
 // A strict budget admits little of bursts on average, but each at its full rate.
@@ -164,6 +168,18 @@ double AdmissionBudget::load(VirtualTime now) const {
     most = std::max(most, (admitted_ - admitted_before(now - window)) / to_seconds(window));
   }
   return std::max(kLeastLoad, by_hosts_ ? std::min(most, by_hosts_->rate_at(now)) : most);
+}
+
+double AdmissionBudget::carried(Duration queued_for, VirtualTime now) const {
+  TERCET_CHECK(queued_for < kHistory);
+  return (admitted_before(now - queued_for) - admitted_before(now - kHistory)) /
+         to_seconds(kHistory);
+}
+
+bool AdmissionBudget::has_load_risen(VirtualTime now) const {
+  constexpr Duration kRecent = 2 * kShortestWindow;
+  return (admitted_ - admitted_before(now - kRecent)) / to_seconds(kRecent) >
+         kRise * carried(0ns, now);
 }
 
 bool AdmissionBudget::sees_a_surge(VirtualTime now) const {

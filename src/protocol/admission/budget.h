@@ -46,16 +46,23 @@ class AdmissionBudget {
 
   // The hosts can run only `rate`, and may still have what was admitted in the last `queued_for`.
   // Returns when they should have run that. Nothing is admitted until then.
-  VirtualTime cut(double rate, Duration queued_for, VirtualTime now, Duration least_period = 0ns);
+  VirtualTime cut(double rate, Duration queued_for, VirtualTime now);
   void lift() { by_hosts_.reset(); }
   bool is_cut() const { return by_hosts_.has_value(); }
-  // When the hosts' limit will have grown to hundreds of times its first rate. Requires: is_cut().
-  VirtualTime outgrown_at() const;
+  // After a cut the hosts' limit hardly grows, until it is given a shorter period.
+  bool grows_slowly() const;
+  void let_grow(Duration period, VirtualTime now);
 
   // Requests a second: the most that the hosts are being given.
   double load(VirtualTime now) const;
+  // Requests a second that the hosts have lately run, if their queue is no longer than this.
+  double carried(Duration queued_for, VirtualTime now) const;
+  // Whether the last half second admitted requests much faster than the last few seconds did.
+  bool has_load_risen(VirtualTime now) const;
   // Whether most of what the last few seconds admitted came in the last half second.
   bool sees_a_surge(VirtualTime now) const;
+  // Whether the bucket holds more than a strict one may, so that the hosts rightly have a queue.
+  bool holds_a_burst(VirtualTime now) const;
   bool is_strict(VirtualTime now) const;
   VirtualTime refused_at() const { return refused_at_; }
   // Running totals, by the anchors of the requests' batches. They reach back for a few seconds.
@@ -87,6 +94,7 @@ class AdmissionBudget {
   void choose_rate(VirtualTime now);
   void become_strict(VirtualTime now);
   double depth() const;
+  double strict_depth() const;
 
   const Duration tick_;
   double price_ = 1e-6;  // In seconds: the lower quartile of recent replies' work.

@@ -1,6 +1,7 @@
 #include "protocol/admission/seat_load.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace tercet::protocol {
@@ -10,6 +11,13 @@ namespace {
 constexpr Duration kShortestQueue = 16ms;
 constexpr Duration kShortQueue = 43ms;
 constexpr Duration kLongQueue = 128ms;
+// Under a load that the seat has been running, a queue is most likely from one slow request or a
+// garbage collection. It is an overload only if it grows this long, or stands for so long.
+constexpr Duration kLongestPassingQueue = 512ms;
+constexpr Duration kQueuePassesWithin = 2s;
+// Of an allowance. The queue grows on until the gateway has looked.
+constexpr Duration kMarginForCut = 85ms;
+constexpr Duration kQueuedShareSpan = 2s;
 // A seat that reports no progress for this long has stalled.
 constexpr Duration kStall = 100ms;
 // It is given so many times a stall's length to make up for it, as any can that is under four
@@ -23,8 +31,14 @@ constexpr double kMostUtilisation = 0.94;
 
 }  // namespace
 
-void SeatLoad::on_report(const Report& report, Limit limit, VirtualTime now) {
+void SeatLoad::on_report(const Report& report, const Tolerance& tolerance, VirtualTime now) {
   const Report before = std::exchange(last_, report);
+  const Duration passed = std::clamp(now - std::exchange(reported_at_, now), 0ns, kQueuedShareSpan);
+  if (before.done >= counts_from_ && passed > 0ns) {
+    averaged_over_ = std::min(averaged_over_ + passed, kQueuedShareSpan);
+    queued_share_ = std::lerp(queued_share_, before.queue >= kShortestQueue ? 1.0 : 0.0,
+                              to_seconds(passed) / to_seconds(averaged_over_));
+  }
   if (spell_ && now - progressed_at_ > kStall) {
     on_stall(now - progressed_at_, now);
     start_over(counts_from_);
@@ -34,9 +48,13 @@ void SeatLoad::on_report(const Report& report, Limit limit, VirtualTime now) {
   if (!before.queue || report.reached > before.reached) progressed_at_ = now;
   const Duration queue = report.queue.value_or(0ns);
   longest_queue_ = std::max(longest_queue_, queue);
+  if (spell_) {
+    spell_->longest_queue = std::max(spell_->longest_queue, queue);
+    spell_->has_load_risen |= tolerance.load == Load::kRisen;
+  }
 
   if (report.done != before.done) {
-    measure(limit, now);
+    measure(tolerance, now);
     longest_queue_ = queue;
     if (queue < kShortestQueue) spell_.reset();
   }
@@ -49,11 +67,11 @@ void SeatLoad::on_report(const Report& report, Limit limit, VirtualTime now) {
   }
 }
 
-void SeatLoad::measure(Limit limit, VirtualTime now) {
+void SeatLoad::measure(const Tolerance& tolerance, VirtualTime now) {
   measured_until_ = {};
   if (!spell_ || last_.done < spell_->done_then + kFewestRequests) return;
   const Duration lasted = now - spell_->since;
-  if (!is_overload(lasted, limit, now)) return;
+  if (!is_overload(lasted, tolerance, now)) return;
   capacity_ = (last_.done - spell_->done_then) / to_seconds(lasted);
   measured_until_ = now + kMeasureLasts;
 }
@@ -61,12 +79,16 @@ void SeatLoad::measure(Limit limit, VirtualTime now) {
 // A guest that is cut must be cut again before its allowance is used up, and if it is strict
 // even for one burst. Any other has the benefit of the doubt, and more of it while the queue is
 // short.
-bool SeatLoad::is_overload(Duration lasted, Limit limit, VirtualTime now) const {
-  if (limit == Limit::kCutAndStrict) return longest_queue_ >= kShortQueue && lasted > kStall;
+bool SeatLoad::is_overload(Duration lasted, const Tolerance& tolerance, VirtualTime now) const {
   const Duration queue = last_.queue.value_or(0ns);
-  if (limit == Limit::kCut) return queue >= kShortQueue && lasted > kStall;
-  return queue >= kShortQueue && now >= excused_until_ &&
-         lasted >= (queue >= kLongQueue ? 2 : 6) * kLongQueue;
+  if (tolerance.load >= Load::kCut) {
+    const Duration judged = tolerance.load == Load::kCutAndStrict ? longest_queue_ : queue;
+    return judged >= std::max(kShortQueue, tolerance.allowance - kMarginForCut) && lasted > kStall;
+  }
+  if (queue < kShortQueue || now < excused_until_) return false;
+  if (spell_.value().has_load_risen) return lasted >= (queue >= kLongQueue ? 2 : 6) * kLongQueue;
+  const bool drains = 4 * queue < 3 * spell_->longest_queue;
+  return !drains && lasted >= (queue >= kLongestPassingQueue ? 2 * kLongQueue : kQueuePassesWithin);
 }
 
 void SeatLoad::on_stall(Duration length, VirtualTime end) {
@@ -75,6 +97,8 @@ void SeatLoad::on_stall(Duration length, VirtualTime end) {
 
 void SeatLoad::start_over(uint64_t admitted) {
   counts_from_ = admitted;
+  queued_share_ = 1;
+  averaged_over_ = {};
   spell_.reset();
   measured_until_ = {};
 }

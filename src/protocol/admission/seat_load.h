@@ -22,15 +22,23 @@ class SeatLoad {
     std::optional<Duration> queue;  // Empty if it has nothing left to run.
   };
 
-  // A guest that is cut is known to be near its hosts' capacity, so less evidence is enough.
-  enum class Limit : uint8_t { kNone, kCut, kCutAndStrict };
+  // The likelier an overload is, the less evidence is enough.
+  enum class Load : uint8_t { kSteady, kRisen, kCut, kCutAndStrict };
+  struct Tolerance {
+    Load load = Load::kSteady;
+    Duration allowance{};  // Of a guest that is cut.
+  };
 
-  void on_report(const Report& report, Limit limit, VirtualTime now);
+  // The `tolerance` matters only if has_a_queue().
+  void on_report(const Report& report, const Tolerance& tolerance, VirtualTime now);
   // The guest has been held up for so long, until `end`. The work that this leaves is no overload.
   void on_stall(Duration length, VirtualTime end);
   // What was admitted before a cut says nothing of whether that was enough.
   void start_over(uint64_t admitted);
 
+  bool has_a_queue() const { return spell_.has_value(); }
+  // The share of the last few seconds in which a queue stood, but for the one before a cut.
+  double queued_share() const { return queued_share_; }
   bool is_measured(VirtualTime now) const { return now < measured_until_; }
   bool can_run(double rate, VirtualTime now) const;
   // When a queue last stood, however short it was.
@@ -41,13 +49,18 @@ class SeatLoad {
   struct Spell {
     VirtualTime since;
     uint64_t done_then = 0;
+    Duration longest_queue{};
+    bool has_load_risen = false;
   };
 
-  void measure(Limit limit, VirtualTime now);
-  bool is_overload(Duration lasted, Limit limit, VirtualTime now) const;
+  void measure(const Tolerance& tolerance, VirtualTime now);
+  bool is_overload(Duration lasted, const Tolerance& tolerance, VirtualTime now) const;
 
   Report last_;
+  VirtualTime reported_at_;
   VirtualTime progressed_at_;
+  double queued_share_ = 0;
+  Duration averaged_over_{};
   Duration longest_queue_{};  // Since `last_.done` moved.
   std::optional<Spell> spell_;
   uint64_t counts_from_ = 0;

@@ -100,6 +100,7 @@ class ReleaseGate {
   }
 
   bool is_slipping() const { return slip_.has_value(); }
+  bool has_outlasted_top_rung() const { return slip_ && slip_->outlasted_top_rung; }
   Rung rung(VirtualTime now) const {
     return slip_ ? std::max(slip_->rung, meter_ ? meter_->rung(now) : 0) : held_rung(now);
   }

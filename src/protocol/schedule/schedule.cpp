@@ -20,7 +20,8 @@ constexpr Duration kLongestStop = 1s;
 // its batches are sealed so much ahead of their steps.
 constexpr Duration kAcknowledgementsWait = 64ms;
 
-constexpr int kAllowancePerWait = 8;
+// A new program's start leaves a queue as a stall of this length does.
+constexpr Duration kStallOfAnUpgrade = 1s;
 constexpr unsigned kLateStepsInASurge = 3;
 constexpr Duration kBetweenLateSteps = 128ms;
 constexpr Duration kRoomForASurge = 512ms;
@@ -100,7 +101,10 @@ void Schedule::stamp(Entry& entry) {
   if (entry.skips && !entry.withholds && !frontier_.is_frozen()) {
     budget_.count(SlipKind::kClockJump, entry.anchor, entry.anchor == thawed_in_);
   }
-  if (!entry.upgrade.empty()) budget_.charge(SlipKind::kUpgrade, entry.anchor);
+  if (!entry.upgrade.empty()) {
+    budget_.charge(SlipKind::kUpgrade, entry.anchor);
+    admission_.on_stall(kStallOfAnUpgrade, entry.anchor);
+  }
   if (entry.parks() && !frontier_.has_parked()) begin_parking(entry);
   entry.skips |= frontier_.is_frozen();
   stamp_ladder(entry);
@@ -242,8 +246,7 @@ const std::array<Schedule::Notice, 4> Schedule::kNotices = {{
      },
      &Schedule::notice_congestion},
     {[](const Schedule& self, const Hosts&, VirtualTime now) {
-       // No rung keeps one host from deciding these, so on the top one they are not asked.
-       return self.leak_meter_.is_spent(now) ? kNever : self.admission_.next_look(now);
+       return self.admission_.next_look(now, self.may_ask_about_load(now));
      },
      &Schedule::notice_overload},
     {[](const Schedule& self, const Hosts&, VirtualTime now) {
@@ -326,17 +329,29 @@ void Schedule::end_congestion(VirtualTime now) {
   if (strides == kCongestionLengths) budget_.charge_long_end(SlipKind::kCongestion, now, now);
 }
 
+// No rung keeps one host from deciding these questions, so a spent meter allows none. That ends
+// while two seats are over 2 s late, which the bound does not cover.
+bool Schedule::may_ask_about_load(VirtualTime now) const {
+  return !leak_meter_.is_spent(now) || outputs_.has_outlasted_top_rung();
+}
+
 void Schedule::notice_overload(const Hosts&, VirtualTime now) {
-  const auto ask = [&](size_t seats) {
-    leak_meter_.on_answer(LeakQuestion::kLoad, seats, now);
-    if (seats < kQuorum) admission_.set_owes_much(leak_meter_.owes_much(now));
-  };
+  const bool is_charged = !leak_meter_.is_spent(now);
+  Admission::Meter ask;
+  if (may_ask_about_load(now)) {
+    ask = [&](size_t seats) {
+      if (is_charged) leak_meter_.on_answer(LeakQuestion::kLoad, seats, now);
+    };
+  }
   const Duration late_by = wait_on(timing_, rung(now));
   const auto change = admission_.look(ask, late_by, now);
   if (!change) return;
-  budget_.charge(SlipKind::kOverload, now);
+  // That happens at most once after each cut, whose slip pays for both.
+  const bool only_grows = change->size == kLifted && is_overloaded();
+  budget_.count(SlipKind::kOverload, now, /*is_excused=*/only_grows);
   budget_.note_size(SlipKind::kOverload, now, change->size);
-  outputs_.set_floor({allowance(now), is_overloaded() ? kNever : now});
+  if (only_grows) return;
+  set_allowance(now);
   if (!is_overloaded()) return leak_meter_.waive_wait();
   TERCET_PROBE("schedule: cut the admitted rate");
   outputs_.let_go_by(change->queue_gone_at);
@@ -346,10 +361,11 @@ void Schedule::notice_overload(const Hosts&, VirtualTime now) {
 }
 
 // The meter's first waits are far too short to stop the charges of full hosts.
-Rung Schedule::allowance(VirtualTime now) const {
-  if (!leak_meter_.owes_much(now)) return rung_within(timing_, Admission::kAllowance);
-  const Duration for_debt = kAllowancePerWait * wait_on(timing_, leak_meter_.rung(now));
-  return rung_within(timing_, std::max(2 * Admission::kAllowance, for_debt));
+void Schedule::set_allowance(VirtualTime now) {
+  const Duration allowance = (leak_meter_.owes_much(now) ? 2 : 1) * Admission::kAllowance;
+  admission_.set_allowance(
+      std::clamp(wait_on(timing_, leak_meter_.rung(now)), allowance, 2 * allowance));
+  outputs_.set_floor({rung_within(timing_, allowance), is_overloaded() ? kNever : now});
 }
 
 // A queue that grows meets each rung in turn, and the meter may charge for every one. So a guest
@@ -357,11 +373,8 @@ Rung Schedule::allowance(VirtualTime now) const {
 void Schedule::on_late_step_ended(VirtualTime now) {
   const bool follows_another = now - std::exchange(late_step_ended_, now) <= kBetweenLateSteps;
   late_steps_in_a_row_ = follows_another ? late_steps_in_a_row_ + 1 : 1;
-  const Duration late_by = wait_on(timing_, rung(now));
   if (is_overloaded()) {
-    admission_.set_owes_much(leak_meter_.owes_much(now));
-    admission_.on_late_step(late_by, now);
-    outputs_.set_floor({allowance(now), kNever});
+    set_allowance(now);
   } else if (late_steps_in_a_row_ >= kLateStepsInASurge && admission_.budget().sees_a_surge(now)) {
     outputs_.make_room(
         {rung_within(timing_, kRoomForASurge), round_up(now + kRoomForASurge, timing_.tick)});

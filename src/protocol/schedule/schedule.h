@@ -198,7 +198,8 @@ class Schedule {
   VirtualTime congestion_due(std::optional<Congestion> cause, VirtualTime now) const;
   void end_congestion(VirtualTime now);
   void notice_overload(const Hosts& hosts, VirtualTime now);
-  Rung allowance(VirtualTime now) const;
+  bool may_ask_about_load(VirtualTime now) const;
+  void set_allowance(VirtualTime now);
   void on_late_step_ended(VirtualTime now);
   void notice_deadline(const Hosts& hosts, VirtualTime now);
   VirtualTime judge(VirtualTime anchor, std::invocable auto judging);

@@ -65,6 +65,7 @@ TEST_F(Budget, ThePriceRefusesNoMixThatTheGuestCanRun) {
 
 TEST_F(Budget, TheDeepestCutOfAQuietGuestGrowsUntilNoLoadIsRefused) {
   budget.cut(0.09 * budget.load(now), 128ms, now);
+  budget.let_grow(2s, now);
   refused_in(15s, 80);
   EXPECT_EQ(refused_in(1s, 80), 0);
 }

@@ -1,9 +1,10 @@
 // An overload of seats that differ, so that single ones often decide, and the leak meter charges.
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <random>
 
+#include "protocol/core/limits.h"
 #include "protocol/schedule/schedule.h"
 
 namespace tercet::protocol {
@@ -16,6 +17,7 @@ class MeteredOverload : public testing::TestWithParam<int>, private Schedule::Se
   struct Outcome {
     double served = 0;  // As a share of that.
     Duration p99{};
+    int refused = 0;
   };
 
   MeteredOverload() {
@@ -28,9 +30,11 @@ class MeteredOverload : public testing::TestWithParam<int>, private Schedule::Se
 
   Outcome run(Duration span, int each_tick) {
     std::vector<Duration> latencies;
+    int refused = 0;
     for (const VirtualTime end = now_ + span; now_ < end;) {
       int admitted = 0;
       for (int each = 0; each < each_tick; ++each) admitted += !schedule_.refusal(now_ - kTick);
+      refused += each_tick - admitted;
       unanswered_.insert(unanswered_.end(), admitted, now_);
       for (Slot slot = 0; slot < kSeats; ++slot) work(slot, admitted);
       std::array reached = {seats_[0].reached, seats_[1].reached, seats_[2].reached};
@@ -42,12 +46,16 @@ class MeteredOverload : public testing::TestWithParam<int>, private Schedule::Se
         latencies.push_back(now_ - unanswered_.front());
       }
       now_ += kTick;
-      schedule_.on_tick(kHealthy, now_);
+      Schedule::Hosts hosts = kHealthy;
+      if (reached[1] < now_ - kMaxQuorumLag) hosts.congestion = Congestion::kHostsBehind;
+      schedule_.on_tick(hosts, now_);
     }
     std::ranges::sort(latencies);
     return {latencies.size() / (kEachTick * (span / kTick)),
-            latencies.at(latencies.size() * 99 / 100)};
+            latencies.at(latencies.size() * 99 / 100), refused};
   }
+  void owe(int bits) { schedule_.inherit_leak_debt(time_to_pay_off(bits), now_); }
+  void speed_hosts_up(double times) { speed_of_all_ = times; }
   int64_t bits_owed() const { return schedule_.leak_count(now_).debt / time_to_pay_off(1); }
 
  private:
@@ -64,7 +72,7 @@ class MeteredOverload : public testing::TestWithParam<int>, private Schedule::Se
     auto& [queue, reached, speed] = seats_.at(slot);
     if (random_() % 16 == 0) speed = 0.6 + random_() % 81 / 100.0;
     queue.emplace_back(now_, admitted);
-    for (double left = speed * kEachTick; !queue.empty(); queue.pop_front()) {
+    for (double left = speed_of_all_ * speed * kEachTick; !queue.empty(); queue.pop_front()) {
       left -= std::exchange(queue.front().second, queue.front().second - left);
       if (left < 0) break;
     }
@@ -83,6 +91,7 @@ class MeteredOverload : public testing::TestWithParam<int>, private Schedule::Se
   VirtualTime now_;
   std::mt19937 random_{static_cast<unsigned>(GetParam())};
   std::array<Seat, kSeats> seats_;
+  double speed_of_all_ = 1;
   std::deque<VirtualTime> unanswered_;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, MeteredOverload, testing::Range(0, 12));
@@ -95,6 +104,29 @@ TEST_P(MeteredOverload, LeavesNoWaitBehindHoweverLongItLasted) {
   run(10s, 1);
   EXPECT_LT(bits_owed(), kDebtBands.back().bits);
   EXPECT_EQ(run(3s, 1).p99, 0ms);
+}
+
+// Promise 4: the bound is never kept by refusing.
+TEST_P(MeteredOverload, HostsThatHaveRoomAgainGetTheirLoadBackWhateverIsOwed) {
+  owe(std::array{0, 60, 120}.at(GetParam() % 3));
+  run(5s, 2);
+  for (const auto& [overload, recovery] : {std::pair(3s, 10s), std::pair(300s, 30s)}) {
+    speed_hosts_up(1);
+    run(overload, 6);
+    speed_hosts_up(4);
+    run(recovery, 6);
+    EXPECT_EQ(run(10s, 6).refused, 0) << "after " << overload.count() << " s";
+  }
+}
+
+// An open bug, so the p99 is expected to fail. This test fails once the bug is gone.
+TEST_P(MeteredOverload, OpenBugAnswersWhatIsAdmittedPromptlyThoughTheMeterIsSpent) {
+  static constexpr Duration kLongestP99 = 3s;
+  run(3s, 1);
+  owe(120);
+  const Outcome during = run(120s, 9);
+  EXPECT_GT(during.served, 0.8);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(during.p99, kLongestP99), "kLongestP99");
 }
 
 TEST(WaivedWait, ComesBackWithTheNextChargeAndNeverSparesASpentMeter) {

@@ -107,9 +107,18 @@ TEST_F(Overload, RefusesNothingForASlowNetworkOrDisk) {
   }
 }
 
+// To hosts that are slower than the guest's clock, a garbage collection looks like this.
+TEST_F(Overload, RefusesNothingOfASteadyLoadForAQueueThatPasses) {
+  run(5s, 0.5);
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_EQ(run(600ms, 0.5, 0.25).refused, 0);
+    EXPECT_EQ(run(2s, 0.5).refused, 0);
+  }
+}
+
 TEST_F(Overload, ACutForHostsThatWereSlowOnlyBrieflyIsSoonOver) {
   run(5s, 0.5);
-  run(600ms, 0.5, 0.25);
+  run(1200ms, 0.5, 0.25);
   ASSERT_EQ(cuts_and_lifts(), 1u);
   run(5s, 0.5);
   EXPECT_EQ(run(1s, 0.5).refused, 0);
