@@ -20,6 +20,8 @@ The logs show 96 in the five minutes, with the reason for each.
 
 So the mend removes about 13 of 96, by reasoning. We also considered a longer wait before a slow seat is swapped, 10 s for 3. It would not have kept those that fell 1.6 s behind, and it leaves a guest's timing to one host for longer.
 
+A later run of 60 hosts with that mend replaced no healthy replica in 200 s without faults, and 31 of 600 with them. Nearly all were moves back to a zone whose lost machine had returned. Without that machine the zone had 12 hosts, and so only 216 pairs with a zone of 18, for 200 guests. Many seats therefore had to go elsewhere first. The whole fleet has no such shortage.
+
 ## The pause of 2.34 s
 
 It had nothing to do with a lost machine. The guest had 23 MiB, and one of its seats was on one of those four hosts.
