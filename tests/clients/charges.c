@@ -2,6 +2,8 @@
 //
 //   POST /v1/charges    with the form field description=NUMBER
 //   POST /v1/refunds    likewise, but it is never answered
+//   POST /hold          likewise, but it is answered at the next /release
+//   POST /echo          answers with its body
 //   GET  /counts        a line "NUMBER COUNT" for each that it has taken
 //   POST /v1/topups     traps
 //   POST /v1/payouts    ends the program
@@ -9,10 +11,12 @@
 
 #include "tercet.h"
 
-enum { kNumbers = 1 << 20 };
+enum { kNumbers = 1 << 20, kMostHeld = 64 };
 
 static uint32_t counts[kNumbers];
 static char text[1 << 20];
+static uint64_t held[kMostHeld];
+static size_t held_count;
 
 static void reply(const tercet_event* request, int status) {
   tercet_reply(request->id, status, TERCET_TEXT("Content-Type: application/json\r\n"),
@@ -30,6 +34,21 @@ static unsigned long count(const tercet_event* request) {
 static void charge(const tercet_event* request) {
   snprintf(text, sizeof text, "{\"object\":\"charge\",\"description\":\"%lu\"}", count(request));
   reply(request, 200);
+}
+
+static void hold(const tercet_event* request) {
+  if (held_count == kMostHeld) __builtin_trap();
+  count(request);
+  held[held_count++] = request->id;
+}
+
+static void release(const tercet_event* request) {
+  while (held_count > 0) tercet_reply(held[--held_count], 200, TERCET_TEXT(""), TERCET_TEXT(""));
+  tercet_reply(request->id, 200, TERCET_TEXT(""), TERCET_TEXT(""));
+}
+
+static void echo(const tercet_event* request) {
+  tercet_reply(request->id, 200, TERCET_TEXT(""), request->body);
 }
 
 static void list_counts(const tercet_event* request) {
@@ -64,6 +83,9 @@ int main(void) {
   while (tercet_next(&request, TERCET_FOREVER)) {
     if (tercet_equals(request.target, "/v1/charges")) charge(&request);
     if (tercet_equals(request.target, "/v1/refunds")) count(&request);
+    if (tercet_equals(request.target, "/hold")) hold(&request);
+    if (tercet_equals(request.target, "/release")) release(&request);
+    if (tercet_equals(request.target, "/echo")) echo(&request);
     if (tercet_equals(request.target, "/counts")) list_counts(&request);
     if (tercet_equals(request.target, "/redirect")) redirect(&request);
     if (tercet_equals(request.target, "/headers")) send_many_headers(&request);

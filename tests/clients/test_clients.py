@@ -228,6 +228,38 @@ class Clients(ClusterTest):
             self.cluster.kill("g1", "g3")
         self.assertEqual({kind: count for kind, count in refused.items() if count not in range(1, 6)}, {})
 
+    def test_the_largest_body_passes_both_ways(self):
+        self.await_guest("shop")
+        body = os.urandom(16 << 20)
+        for kind, version in itertools.product(self.proxies, ("--http1.1", "--http2")):
+            with self.subTest(kind=kind, version=version):
+                echoed = subprocess.run(
+                    ["curl", version, "-sSf", "--retry", "5", "-H", f"Authorization: Bearer {TOKEN}",
+                     "--data-binary", "@-", self.proxies[kind].origin + "/g/shop/echo"],
+                    input=body, env=self.environment, stdout=subprocess.PIPE, check=True).stdout
+                self.assertTrue(echoed == body, f"{len(echoed)} bytes came back")
+
+    def test_a_slow_reply_passes_if_its_guest_is_listed_or_its_client_asks(self):
+        self.add_guest("slow-guest", "--reply-timeout=120s")
+        self.add_guest("unlisted", "--reply-timeout=120s")
+        headers = {"slow-guest": {}, "unlisted": {"Prefer": "wait=120"}}
+        for name in headers:
+            self.await_guest(name)
+
+        def ask(name, path):
+            return self.ask(self.proxies["nginx"], f"/g/{name}/{path}", token=TOKEN)
+
+        with concurrent.futures.ThreadPoolExecutor(4) as pool:
+            waiting = [pool.submit(self.ask, proxy, f"/g/{name}/hold", "POST", token=TOKEN, timeout=150,
+                                   headers=dict(headers[name]), body="description=7")
+                       for proxy in self.proxies.values() for name in headers]
+            for name in headers:
+                wait_until(f"{name} has both", lambda: ask(name, "counts").body == b"7 2\n")
+            concurrent.futures.wait(waiting, timeout=32)  # Other requests are given up after 30 s.
+            for name in headers:
+                wait_until(f"{name} answers them", lambda: ask(name, "release").status == 200)
+            self.assertEqual([each.result().status for each in waiting], [200] * len(waiting))
+
     def test_a_guest_cannot_have_a_proxy_send_another_request(self):
         self.await_guest("shop")
         for proxy in self.proxies.values():
