@@ -39,6 +39,9 @@ class TimersAndSecrets(NotifierCases, ClusterTest):
         self.assertNotIn(value, "".join(done.stdout + done.stderr for done in printed))
         self.assertRefused(self.secret("set", "shop", "api", input="\n", check=False), "empty")
         self.assertRefused(self.secret("set", "shop", "api", input="x" * 30_000, check=False), "KiB")
+        wide = self.cluster.folder / "wide"
+        wide.write_text("token\r\n", encoding="utf-16")
+        self.assertRefused(self.secret("set", "shop", "api", wide, check=False), "UTF-8")
         self.assertRefused(self.secret("remove", "shop", "other", check=False), "no such secret")
         self.secret("remove", "shop", "signing")
         self.ask("/secret", "signing", status=404)

@@ -1,7 +1,8 @@
 #include "controller/main/management_api.h"
 
-#include "cluster/records/env_encryption.h"
+#include <spdlog/spdlog.h>
 
+#include "cluster/records/env_encryption.h"
 #include "platform/http/headers.h"
 
 namespace tercet::controller {
@@ -73,6 +74,8 @@ void ManagementApi::refuse(const node::Exchange& exchange, const Refusal& refusa
     case Refusal::Kind::kConflict:
       return exchange.refuse(409, words("that name is taken: choose another, or stop that guest"));
     case Refusal::Kind::kNoRoom:
+      if (exchange.tenant)
+        spdlog::warn("no room for a guest of {}: {}", *exchange.tenant, refusal.message);
       return exchange.refuse(507, words("there is no room for the guest: ask the operator"));
     case Refusal::Kind::kUndone:
       return exchange.refuse(422, refusal.message);

@@ -18,8 +18,8 @@ Result<OriginPattern> OriginPattern::parse(ByteView text) {
   }
   if (!origin) {
     return fail(
-        "'{}' is not an origin: write http://HOST:PORT or https://HOST:PORT. For a class of them, "
-        "HOST may be * or *.DOMAIN, and PORT may be *",
+        "'{}' is not an origin: write http://HOST:PORT or https://HOST:PORT, with no slash or path "
+        "after it. For a class of them, HOST may be * or *.DOMAIN, and PORT may be *",
         text);
   }
   pattern.origin = std::move(*origin);

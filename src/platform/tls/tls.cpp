@@ -93,10 +93,13 @@ std::shared_ptr<Tls> Tls::choosing(const Tls& first, Choose choose) {
 Result<std::shared_ptr<Tls>> Tls::for_client(const TlsFiles& files) {
   const Result<Context> context = load_context(files);
   TERCET_TRY(context);
-  if (files.authority.empty()) SSL_CTX_set_default_verify_paths(context->get());
   require_certificate(*context);
-  return std::make_shared<Tls>(*context, true);
+  auto tls = std::make_shared<Tls>(*context, true);
+  if (files.authority.empty()) tls->trust_system_authorities();
+  return tls;
 }
+
+void Tls::trust_system_authorities() const { SSL_CTX_set_default_verify_paths(context()); }
 
 Result<std::shared_ptr<Tls>> Tls::for_client_that_trusts_nobody() {
   const Result<Context> context = load_context({});

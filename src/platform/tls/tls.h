@@ -44,6 +44,9 @@ class Tls {
   // Sessions that begin from now on are as those of `newer`. No other thread may be using this.
   void replace(const Tls& newer) { context_ = newer.context_; }
 
+  // Adds the system's authorities to those that a client trusts. No other thread may be using this.
+  void trust_system_authorities() const;
+
   ssl_ctx_st* context() const { return context_.get(); }
   bool checks_host() const { return checks_host_; }
   // Null, or what a session must keep and have as its application data.

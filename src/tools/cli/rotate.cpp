@@ -150,10 +150,14 @@ class Rotator {
             ? fmt::format(" Tenants and Prometheus must come to trust {} too.",
                           credentials_.authority().string())
             : "";
+    const std::string copying =
+        fs::exists(fs::path(options_.folder) / "machines")
+            ? fmt::format("Run `tercet fleet` again, and copy each folder in {}/machines",
+                          options_.folder)
+            : fmt::format("Copy each folder in {}/nodes", options_.folder);
     return {false, step, rotation.steps(), restart,
-            fmt::format("Wrote the files for {}. Copy each folder in {}/nodes to its machine.{}{} "
-                        "Then run this again.",
-                        rotation.describe(step), options_.folder,
+            fmt::format("Wrote the files ({}). {} to its machine.{}{} Then run this again.",
+                        rotation.describe(step), copying,
                         restart ? " Restart the members of etcd, one at a time." : "", holders)};
   }
 

@@ -18,8 +18,10 @@ struct Problem {
   TERCET_FIELDS(detail)
 };
 
+}  // namespace
+
 // Tls reads files, and cluster.json holds the certificate itself so that it can be copied alone.
-Result<std::shared_ptr<net::Tls>> trust(const std::string& authority) {
+Result<std::shared_ptr<net::Tls>> trust_authority(const std::string& authority) {
   const int file = ::memfd_create("authority", MFD_CLOEXEC);
   if (file < 0) return fail("cannot open a file: too many are open");
   Result<std::shared_ptr<net::Tls>> tls = fail("cannot hold the authority's certificate");
@@ -29,8 +31,6 @@ Result<std::shared_ptr<net::Tls>> trust(const std::string& authority) {
   ::close(file);
   return tls;
 }
-
-}  // namespace
 
 Result<Bytes> ApiResponse::outcome() const {
   if (succeeded()) return body;
@@ -44,7 +44,7 @@ Result<Messenger> Messenger::create(const std::string& token, const std::string&
   Messenger messenger;
   messenger.token_ = token;
   if (!authority.empty()) {
-    auto tls = trust(authority);
+    auto tls = trust_authority(authority);
     TERCET_TRY(tls);
     messenger.tls_ = std::move(*tls);
   }

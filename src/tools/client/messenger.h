@@ -59,6 +59,9 @@ class Conversation {
   const std::unique_ptr<http::Client> client_;
 };
 
+// For a client that trusts only `authority`, which is a PEM certificate.
+Result<std::shared_ptr<net::Tls>> trust_authority(const std::string& authority);
+
 class Messenger {
  public:
   // `authority` is a PEM certificate, or empty to trust those that the system does.

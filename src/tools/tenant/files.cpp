@@ -35,13 +35,23 @@ Result<GuestPath> parse_guest_path(const std::string& text) {
   return GuestPath{text.substr(0, colon), path.empty() ? "./" : path};
 }
 
+// A gateway shows its node's certificate, unless the operator has given it another.
+Result<std::shared_ptr<net::Tls>> trust_gateways(const client::Cluster& cluster,
+                                                 const FileArguments& options) {
+  if (!options.authority.empty() || cluster.file().authority.empty())
+    return net::Tls::for_client({.authority = options.authority});
+  auto tls = client::trust_authority(cluster.file().authority);
+  if (tls) (*tls)->trust_system_authorities();
+  return tls;
+}
+
 using FileWork = std::function<Result<>(client::GuestFiles&, const std::string& path)>;
 
 Result<> with_files(const client::Cluster& cluster, const FileArguments& options,
                     const std::string& text, const FileWork& work) {
   const Result<GuestPath> place = parse_guest_path(text);
   TERCET_TRY(place);
-  const auto tls = net::Tls::for_client({.authority = options.authority});
+  const auto tls = trust_gateways(cluster, options);
   TERCET_TRY(tls);
   client::GuestFiles files(cluster, place->guest, *tls);
   return work(files, place->path);
@@ -88,7 +98,7 @@ FileArguments& add_file_options(Command command) {
   auto& options = command.keep<FileArguments>();
   command
       .option("--gateway-authority", &options.authority,
-              "Trust this authority for the gateways' certificates, and not the system's")
+              "Trust this authority for the gateways, and not the system's or the cluster's")
       .value_name("FILE");
   add_json_flag(command, options.json);
   return options;

@@ -35,7 +35,8 @@ Result<std::vector<std::string>> read_variables(const std::string& file) {
     const std::string name = name_of(line);
     if (name.empty() || name == line || name.find_first_of(" \t") != std::string::npos ||
         line.find('\0') != std::string::npos) {
-      return fail("line {} of {} is not KEY=VALUE", at + 1, file);
+      return fail("line {} of {} is not KEY=VALUE, with no `export` or space before the =", at + 1,
+                  file);
     }
     variables.push_back(std::move(line));
   }
@@ -56,7 +57,8 @@ bool is_line_of_text(const Bytes& bytes) {
 
 void SecretFiles::add_env_option(Command command) {
   command
-      .option("--env-file", &env_files_, "A file with one K=V a line, or - for stdin. --env wins")
+      .option("--env-file", &env_files_,
+              "A file with one K=V a line, or - for stdin. Quotes and spaces stay in V. --env wins")
       .value_name("FILE");
 }
 
@@ -110,6 +112,9 @@ Result<api::NamedSecret> read_named_secret(const std::string& name, const std::s
   // The file is not named, since it may be the value itself.
   if (!value)
     return fail("cannot read a secret: give the name of a file that holds it, or - once for stdin");
+  // Windows PowerShell writes this for `echo secret > file`. A random key hardly has both ends.
+  if (value->starts_with("\xFF\xFE") && value->ends_with(ByteView("\n\0", 2)))
+    return fail("the secret {} is text in UTF-16: save it as UTF-8", name);
   Bytes line = value->substr(0, value->find_last_not_of("\r\n") + 1);
   if (line.starts_with("\xEF\xBB\xBF")) line.erase(0, 3);
   return api::NamedSecret{name, absl::Base64Escape(is_line_of_text(line) ? line : *value)};
