@@ -69,6 +69,7 @@ endforeach()
 add_test(NAME sim.flood-on-slow-disks COMMAND simulate --story flood-on-slow-disks --seeds 6)
 add_test(NAME sim.zones COMMAND simulate --large --zones --first 2000170 --seeds 50)
 add_test(NAME sim.zones-many-tenants COMMAND simulate --large --zones --story many-tenants --seeds 20)
+add_test(NAME sim.zones-after-a-race COMMAND simulate --zones --first 6401902 --seeds 1)
 # In this one the guest is busy for as long as its first median is moved, unless it starts idle.
 add_test(NAME sim.busy-guest-hides-a-median COMMAND simulate --large --first 1022475 --seeds 1)
 add_test(NAME sim.four-seats COMMAND simulate --story four-seats --seeds 300)

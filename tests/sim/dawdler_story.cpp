@@ -94,10 +94,14 @@ uint64_t dawdle(uint64_t seed, bool tracing, void (*fault)(Simulation&, Nemesis&
     run.await("the next gateway to serve in spite of a dawdler", 2s, [&] {
       const std::optional<GuestReport> report = run.report_of(guest);
       const bool does_without_it =
-          before.has_four_seats() && report && report->state == GuestState::kServing;
+          before.has_four_seats() && report && report->state == GuestState::kServing &&
+          std::ranges::count(report->replicas, ReplicaState::kVoting, &ReplicaReport::state) ==
+              kSeats;
       return run.census.find(guest)->assignment.gateway != before.gateway &&
              (run.healthy(guest) || does_without_it);
     });
+    // One of four seats holds nobody up, so it has 15 s to catch up.
+    run.await("the dawdler to lose its seat", 16s, [&] { return run.healthy(guest); });
   }
   nemesis.heal();
   run.demand_progress();

@@ -205,6 +205,8 @@ uint64_t rot_meets_a_transfer(uint64_t seed, bool tracing) {
   take_a_host_away(run, nemesis, guest);
   expect_replies(run, "replies from the new seats", 1s);
   run.pass(kTimeToMend);
+  run.custody.forget_rot();
+  run.census.on_swap(*run.census.find(guest));
   for (const Machine* host : seats_of(run, guest)) check_files(run, *host, guest);
   return conclude(run, nemesis);
 }

@@ -14,6 +14,18 @@ const Assignment& assignment_of(Simulation& run) {
   return run.census.guests().begin()->second.assignment;
 }
 
+// The learner is in a zone that no seat has, and replaces one of two seats that share theirs.
+bool is_moving_to_a_third_zone(Simulation& run) {
+  const Assignment& assignment = assignment_of(run);
+  const auto seats_in_zone_of = [&](const HostId& host) {
+    return std::ranges::count_if(assignment.seats, [&](const Member& seat) {
+      return run.fleet.named(seat.host.value).zone == run.fleet.named(host.value).zone;
+    });
+  };
+  return seats_in_zone_of(assignment.learner->member.host) == 0 &&
+         seats_in_zone_of(assignment.learner->replaces) == 2;
+}
+
 }  // namespace
 
 void make_guests_slow(Simulation::Setup& setup, Duration to_load, Duration per_slice) {
@@ -56,7 +68,7 @@ uint64_t slow_request(uint64_t seed, bool tracing) {
   }
 
   const Errand& next = run.clients.send(guest, kTallyCount, 0, {});
-  std::set<uint64_t> learners, racers, reserves;
+  std::set<uint64_t> learners, racers, reserves, zone_moves;
   bool one_is_due = loss == kHost || loss == kPower;
   // The work is done twice at most: by the seats, and by one learner from the start.
   run.await("the guest to get over a slow request", 15s + to_load + 2 * to_run, [&] {
@@ -72,13 +84,15 @@ uint64_t slow_request(uint64_t seed, bool tracing) {
         if (learners.contains(reserve) && reserves.contains(learner)) racers.insert(learner);
         reserves.insert(reserve);
       }
-      if (!racers.contains(learner)) learners.insert(learner);
+      // A reserve that won from another zone has left two seats in one, and then one must move.
+      const bool follows_a_race = !racers.empty() && is_moving_to_a_third_zone(run);
+      if (!racers.contains(learner)) (follows_a_race ? zone_moves : learners).insert(learner);
     }
     return slow.answered && next.answered && run.healthy(guest);
   });
-  if (learners.size() > (one_is_due ? 1 : 0) || racers.size() > 1) {
+  if (learners.size() > (one_is_due ? 1 : 0) || racers.size() > 1 || zone_moves.size() > 1) {
     run.narration.violation("{} learners were tried on good hosts",
-                            learners.size() + racers.size());
+                            learners.size() + racers.size() + zone_moves.size());
   }
   nemesis.heal();
   run.pass(to_load + to_run);
