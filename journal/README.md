@@ -107,6 +107,7 @@ The code and every check of it were written and run by models. Where an entry sa
 
 - [A tenth of the fleet, with the defaults](a-tenth-of-the-fleet-with-the-defaults.md)
 - [The whole fleet, with the defaults](the-whole-fleet.md)
+- [The whole fleet, again](the-whole-fleet-again.md): after the mends of the meter, the leader and the generator.
 - [Earlier runs of the fleet](earlier-fleet-runs.md): 600 hosts before scheduled release, and 60 with the second schedule.
 - [Where the CPU goes](where-the-cpu-goes.md): v0.1.0's figures; wake-ups and our own checkpoints, not the interpreter.
 - [Earlier speeds](earlier-speeds.md): the figures of older versions, on two kinds of machine, and a profile from before the schedule.
