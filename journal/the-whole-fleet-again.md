@@ -10,3 +10,21 @@ One machine has no hypervisor that steals cores and no tunnels that stall, and t
 2. Do fifty deployments at once depose the leader on a real network?
 3. Does the probe finish beside a load, and do its controls leak?
 4. Does the scripted loss of the leaders' machine come under load, and pause no guest for over 2 s?
+
+It was cf314a74, at 100,000 requests a second, and took 25 core-hours.
+
+| | no faults, 200 s | faults, 120 s | at once, 30 s |
+| --- | --- | --- | --- |
+| Wrong, doubled, forgotten | 0 | 0 | 0 |
+| An untouched guest's p99: median, worst, ms | 59, 336 | 52, 166 | 34, 74 |
+| Its metered bits an hour, median | 497 | 681 | |
+| Untouched guests that the meter delayed | 111 of 208 | 19 of 58 | |
+| Longest pause, s | 0 | 1.65 | 0 |
+| Healthy replicas replaced, of about 600 | 0 | 31 | 0 |
+
+1. **No client was harmed, and no guest passed rung 6.** But debts were still rising. The deadline settled at 19 to 21 ms, and its first 15 s at 12 ms put 71 guests in debt.
+2. **Two bursts of fifty deployments caused no election.**
+3. **The probe finished, and missed no symbol.** Its controls were decoded at 99 to 100%, and the real thing at 50% and 54%. It had missed up to 114 symbols of 200 because it asked the leader before each. Why its notes could not be collected is not known: it now sends a quarter as much, waits 90 s for them, and says why it failed.
+4. **The leaders' machine was destroyed under load,** and the longest pause came from the power cut instead. Nine of the 31 healthy replicas moved to restore three zones, which ten machines cannot keep while one is off. The other 22 fit that pattern, but their log lines went with the machine.
+
+**Our mistake.** A step that clears away leftover guests ran while two generators were still collecting replies. That cost the first run 64 timeouts and 5,452 unchecked replies.
