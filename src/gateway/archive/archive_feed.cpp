@@ -147,18 +147,20 @@ void ArchiveFeed::poll() {
   if (spec_.archive.value.holds_replies) hurry(log_.last());
   for (Follower& follower : followers_) {
     if (follower.state == Follower::State::kClosed) open(follower);
-    const Index saved = sequencer_.commit_index();
-    const bool has_much =
-        follower.state == Follower::State::kFollowing && follower.sent < saved &&
-        log_.weight_after(follower.sent) - log_.weight_after(saved) >= kWorthPackingEarly;
-    if (follower.sent < urgent_through_) {
-      send_entries(follower);
-    } else if (has_much) {
-      send_entries(follower, Haste::kMayGather);
-    }
+    if (follower.sent < urgent_through_) send_entries(follower);
   }
   if (replayable_ < urgent_through_ && std::exchange(has_gathered_entries_, false))
     links_.request_flush();
+}
+
+void ArchiveFeed::on_frames_sent() {
+  const Index saved = sequencer_.commit_index();
+  for (Follower& follower : followers_) {
+    if (follower.state != Follower::State::kFollowing || follower.sent >= saved) continue;
+    copy_new_entries();
+    if (log_.weight_after(follower.sent) - log_.weight_after(saved) >= kWorthPackingEarly)
+      send_entries(follower, Haste::kMayGather);
+  }
 }
 
 void ArchiveFeed::on_batch_due() {

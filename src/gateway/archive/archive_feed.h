@@ -37,6 +37,8 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
   void reassign(const Assignment& assignment);
   // Call it whenever the sequencer may have sealed or saved an entry.
   void poll();
+  // A tick's frames have left for the hosts. Until they answer, packing delays no seal or reply.
+  void on_frames_sent();
 
   // Whether replies to clients wait for the archive, and 202s with them.
   bool holds_replies() const { return spec_.archive.value.holds_replies && is_archived(); }

@@ -22,7 +22,7 @@ void ArchiveLinks::subscribe(GuestId guest, Subscriber& subscriber) {
   subscribers_[guest] = &subscriber;
   if (timer_) return;
   timer_ = loop_.make_timer([this] { on_period(); });
-  timer_->set(loop_.now() + kBatchPeriod);
+  set_timer(loop_.now() + kBatchPeriod);
 }
 
 void ArchiveLinks::unsubscribe(GuestId guest, const Subscriber& subscriber) {
@@ -90,6 +90,15 @@ void ArchiveLinks::close(ArchiverAddress archiver) {
   for (const auto& [guest, subscriber] : subscribers_) subscriber->on_link_lost(archiver);
 }
 
+void ArchiveLinks::set_timer(RealTime when) {
+  timer_set_for_ = when;
+  timer_->set(when);
+}
+
+void ArchiveLinks::on_frames_sent() {
+  if (timer_ && timer_set_for_ - loop_.now() <= Timing{}.tick) set_timer(loop_.now());
+}
+
 void ArchiveLinks::on_period() {
   if (next_in_batch_) return send_part_of_batch();
   if (subscribers_.empty()) {
@@ -114,7 +123,7 @@ void ArchiveLinks::send_part_of_batch() {
        left > 0 && next != subscribers_.end(); --left)
     next++->second->on_batch_due();
   next_in_batch_ = next == subscribers_.end() ? std::nullopt : std::optional(next->first);
-  timer_->set(next_in_batch_ ? loop_.now() + kBetweenBatchParts : next_period_);
+  set_timer(next_in_batch_ ? loop_.now() + kBetweenBatchParts : next_period_);
 }
 
 }  // namespace tercet::gateway

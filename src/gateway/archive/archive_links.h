@@ -42,6 +42,8 @@ class ArchiveLinks {
               const archive::SavedEntries& entries);
   // All that has gathered leaves at the end of this turn of the loop.
   void request_flush();
+  // As ArchiveFeed's. A part of the period's batch that is due within a tick is packed now.
+  void on_frames_sent();
   bool is_congested(const ArchiverAddress& archiver) const;
 
  private:
@@ -56,6 +58,7 @@ class ArchiveLinks {
   void on_frame(const ArchiverAddress& from, const SharedBytes& frame);
   void close(ArchiverAddress archiver);
   void flush();
+  void set_timer(RealTime when);
   void on_period();
   void send_part_of_batch();
 
@@ -65,6 +68,7 @@ class ArchiveLinks {
   std::map<ArchiverAddress, Channel> channels_;
   bool is_flush_requested_ = false;
   RealTime next_period_;
+  RealTime timer_set_for_;
   std::optional<GuestId> next_in_batch_;  // While a period's batch is being sent.
   std::unique_ptr<Timer> timer_;          // While there are subscribers.
   Lifetime lifetime_;

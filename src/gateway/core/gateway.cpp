@@ -225,6 +225,7 @@ void Gateway::follow_up() {
   for (const GuestId id : ticked_) {
     if (GuestFrontend* frontend = frontend_of(id)) frontend->on_frames_sent(now);
   }
+  if (!ticked_.empty()) archive_links_.on_frames_sent();
   ticked_.clear();
   if (!ticks_.empty() && (!timer_set_for_ || ticks_.begin()->first < *timer_set_for_)) {
     set_timer(std::max(ticks_.begin()->first, now));

@@ -381,6 +381,7 @@ void GuestFrontend::tick(RealTime now) {
 
 void GuestFrontend::on_frames_sent(RealTime now) {
   if (const auto tick = std::exchange(unsent_tick_, std::nullopt)) egress_->on_sent(*tick, now);
+  archive_.on_frames_sent();
 }
 
 std::optional<RealTime> GuestFrontend::poll(protocol::Sequencer::Now now) {
