@@ -116,6 +116,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [A host's turn](a-hosts-turn.md): five sleeps, a direct log, and TLS records beside OpenSSL. Why a host does not wake by the clock.
 - [Pinning loops](pinning-loops.md): what a pin, a cheaper turn and a faster cipher gain, and why gateways are not filled nor batches compressed.
 - [A gateway's tail](a-gateways-tail.md): a heap that grows ahead, and what else stalls a gateway.
+- [What the archive cost a reply](what-the-archive-cost-a-reply.md): a sync on every tick, packing at the wrong moment, fuller client threads, and the engine's idle step.
 - [A shorter path](a-shorter-path.md): a shorter wait for frames, running beside the sync where that pays, and the date of a copy.
 - [One thread for a turn](one-thread-for-a-turn.md): what hosts had lost was wake-ups, so the standby thread now waits until a job is overdue.
 - [Stalls that come after minutes](stalls-that-come-after-minutes.md): why long runs failed where short ones passed, and a snapshot file that is never compacted.

@@ -27,9 +27,10 @@ class ClientThreads {
     Address listen;
     std::shared_ptr<net::Tls> tls;
     unsigned threads = 0;  // 0 to suit the cores that the process may use.
-    // A client that waits for each reply sends some 60 requests a second, so these take about two
-    // thirds of a core.
-    size_t connections_to_fill_a_thread = 1024;
+    // A client that waits for each reply sends some 60 requests a second, so these take about a
+    // third of a core. A fuller thread is still writing replies when it should read for the next
+    // tick. See journal/what-the-archive-cost-a-reply.md.
+    size_t connections_to_fill_a_thread = 384;
   };
 
   // `core` is called on `loop`, and must not answer after this has been destroyed.
