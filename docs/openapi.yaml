@@ -1174,7 +1174,7 @@ components:
         slip_budget: {type: integer, description: "How many it has left when it owes none."}
         debt_s: {type: number, description: "How long its slips will take to pay off."}
         one_host_bits: {type: number, description: "What the leak meter has charged it, in this epoch."}
-        bits_owed: {type: number, description: "What it has yet to pay off, at a bit a minute. Over 32 lengthen its deadline."}
+        bits_owed: {type: number, description: "What it has yet to pay off, at 45 bits an hour. Over 32 can lengthen its deadline."}
         least_rung: {type: integer, description: "The lowest rung that those bits allow."}
         deadline_ms: {type: number, description: "From a step to the release of its outputs, on rung 0."}
         rung: {type: integer, description: "Rungs add 8, 16, ... 256 ms to its deadline, and then 256 ms more each."}

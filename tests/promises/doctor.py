@@ -802,6 +802,15 @@ def _descend(record, debt_s, **more):
 
 
 @forges("no-hurried-descent")
+def a_guest_that_owes_17_bits_lets_go_of_a_charged_slip_in_two_seconds(record):
+    slipped = {"slips": 4, "bits_owed": 22, "slips_by_kind": [{"kind": "late-step", "slips": 1}]}
+    reply = _stand(record, (0, {"bits_owed": 17, "slips_by_kind": []}), (1, slipped | {"rung": 3}), (2, slipped))
+    reply.ended = reply.sent + 0.02
+    clock = record.guests["clock"]
+    clock.requests = [replace(_plain(clock)[0], made=reply.sent)]
+
+
+@forges("no-hurried-descent")
 def a_guest_lets_go_while_it_is_beyond_its_budget(record):
     _descend(record, 23.1, slip_budget=1)
 

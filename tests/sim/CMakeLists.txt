@@ -91,7 +91,8 @@ foreach(story key-by-a-reset key-by-overruns key-under-the-strain key-behind-a-s
               key-within-a-start key-behind-a-backlog)
   add_test(NAME sim.${story} COMMAND simulate --story ${story}-briefly --first 2 --seeds 1)
 endforeach()
-foreach(story key-on-any-rung key-far-under-the-strain heavy-on-a-noisy-host)
+foreach(story key-on-any-rung key-by-the-prices key-far-under-the-strain key-in-a-rush-of-three
+              heavy-on-a-noisy-host)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --first 2 --seeds 1)
 endforeach()
 foreach(story key-by-a-pause key-by-a-crash)
@@ -99,6 +100,7 @@ foreach(story key-by-a-pause key-by-a-crash)
   add_test(NAME sim.four-seats-${story}
            COMMAND simulate --large --story ${story}-briefly --first 2 --seeds 1)
 endforeach()
+tercet_open_bug(key-by-starts "a key came through one host" --story key-by-starts --first 2 --seeds 1)
 add_test(NAME sim.noisy-machines
          COMMAND simulate --story noisy-machines-briefly --first 1 --seeds 2)
 add_test(NAME sim.heavy-amid-noise COMMAND simulate --story heavy-amid-noise --first 2 --seeds 1)

@@ -87,14 +87,19 @@ uint64_t dawdle(uint64_t seed, bool tracing, void (*fault)(Simulation&, Nemesis&
   const GuestId guest = run.census.guests().begin()->first;
   const Assignment before = run.census.find(guest)->assignment;
   {
-    const Dawdler dawdler(run, *seats_of(run, guest).front(),
+    Machine& dawdling = *seats_of(run, guest).front();
+    const Dawdler dawdler(run, dawdling,
                           [&](Session session) { return session.epoch > before.epoch; });
     fault(run, nemesis, run.fleet.named(before.gateway.value));
     run.send_traffic(2s);
     run.await("the next gateway to serve in spite of a dawdler", 2s, [&] {
       const std::optional<GuestReport> report = run.report_of(guest);
       const bool does_without_it =
-          before.has_four_seats() && report && report->state == GuestState::kServing;
+          before.has_four_seats() && report && report->state == GuestState::kServing &&
+          !report->is_restoring &&
+          std::ranges::all_of(report->replicas, [&](const ReplicaReport& seat) {
+            return seat.state == ReplicaState::kVoting || seat.host.value == dawdling.name;
+          });
       return run.census.find(guest)->assignment.gateway != before.gateway &&
              (run.healthy(guest) || does_without_it);
     });

@@ -637,10 +637,17 @@ uint64_t key_in_a_rush(uint64_t seed, bool tracing) {
   return run.narration.fingerprint();
 }
 
+uint64_t key_in_a_rush_of_three(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_quiet_setup(seed));
+  PausingAttack attack(run, seed, {.paused = {"h1", "h2", "h3"}, .digit_bits = 7});
+  if (attack.send_key(5min) < 256) run.narration.violation("the rush is too weak to get a key");
+  return run.narration.fingerprint();
+}
+
 // No real receiver can keep a host of its own just late on every rung. This one is given that.
 uint64_t key_on_any_rung(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_quiet_setup(seed);
-  setup.fleet.spare_memory_mib = kTightMemoryMib;  // Or the receiver would get a fourth seat.
+  setup.fleet.spare_memory_mib = kTightMemoryMib;  // Or its late seat would be replaced.
   Simulation run(seed, tracing, setup);
   const auto digit_bits = static_cast<unsigned>(5 + seed / 4 % 5);
   PausingAttack attack(run, seed, {.paused = {"h1"}, .digit_bits = digit_bits, .lagging = {"h3"}});

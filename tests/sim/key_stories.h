@@ -32,6 +32,8 @@ uint64_t overruns_on_uneven_hosts(uint64_t seed, bool tracing);
 
 // Through two hosts, as fast as holds end. It must get 128 bits.
 uint64_t key_in_a_rush(uint64_t seed, bool tracing);
+// Through all three, which the meter does not charge. It must get 256 bits.
+uint64_t key_in_a_rush_of_three(uint64_t seed, bool tracing);
 // Through one host, while large bodies keep the slow host late. It must get no key of 128 bits.
 uint64_t key_behind_bodies(uint64_t seed, bool tracing, Duration length);
 // Through one host, in the light steps after a long computation. It must get no key of 128 bits.

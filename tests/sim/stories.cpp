@@ -22,6 +22,7 @@
 #include "sim/key_stories.h"
 #include "sim/large_body_stories.h"
 #include "sim/many_tenants.h"
+#include "sim/meter_attacks.h"
 #include "sim/noisy_machines.h"
 #include "sim/noisy_neighbour.h"
 #include "sim/notifier_story.h"
@@ -667,6 +668,7 @@ constexpr std::array kStories = {
     Story{"key-through-one-host-briefly", 0, key_through_one_host_briefly},
     Story{"key-through-two-hosts", 0, key_through_two_hosts},
     Story{"key-in-a-rush", 0, key_in_a_rush},
+    Story{"key-in-a-rush-of-three", 0, key_in_a_rush_of_three},
     Story{"key-behind-bodies", 0, for_minutes<key_behind_bodies, 60>},
     Story{"key-behind-bodies-briefly", 0, for_minutes<key_behind_bodies, 10>},
     Story{"key-behind-a-backlog", 0, for_minutes<key_behind_a_backlog, 60>},
@@ -675,6 +677,8 @@ constexpr std::array kStories = {
     Story{"key-behind-a-start-briefly", 0, for_minutes<key_behind_a_start, 12>},
     Story{"noisy-machines", 0, for_minutes<noisy_machines, 60>},
     Story{"noisy-machines-briefly", 0, for_minutes<noisy_machines, 10>},
+    Story{"key-by-the-prices", 0, key_by_the_prices},
+    Story{"key-by-starts", 0, key_by_starts},
     Story{"key-on-any-rung", 0, key_on_any_rung},
     Story{"key-by-a-pause", 0, for_minutes<key_by_a_pause, 60>},
     Story{"key-by-a-pause-briefly", 0, for_minutes<key_by_a_pause, 4>},

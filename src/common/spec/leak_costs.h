@@ -1,6 +1,6 @@
 // What protocol::LeakMeter charges, what a debt does, and the bound that follows from those two.
 //
-// A debt is kept as the time that it takes to pay off, at one bit a minute. Costs are in half bits,
+// A debt is kept as the time that it takes to pay off, at 45 bits an hour. Costs are in half bits,
 // so that all arithmetic is exact. journal/the-meter.md has the codes and rates that were tried.
 #pragma once
 
@@ -21,7 +21,7 @@ enum class LeakQuestion : uint8_t {
 };
 constexpr size_t kLeakQuestions = 5;
 
-constexpr Duration kToPayOffHalfABit = 30s;
+constexpr Duration kToPayOffHalfABit = 40s;
 constexpr Duration time_to_pay_off(int bits) { return 2 * bits * kToPayOffHalfABit; }
 
 // For an answer of one, if it is the so-manyth answer under three since that question's last
@@ -65,7 +65,7 @@ Rung rung_for_leak_debt(const Timing& timing, Duration debt, Duration needed);
 // One host may tip the median from which a cluster chooses its deadline. So it chooses only at
 // fixed ages: the first of these, and then whenever its age has doubled or the second has passed.
 constexpr Duration kFirstChoiceOfDeadline = 10s;
-constexpr Duration kBetweenChoicesOfDeadline = 500s;
+constexpr Duration kBetweenChoicesOfDeadline = 400s;
 
 // The most that one host can tell a guest in a time t is `burst_bits + bits_per_second * t`, while
 // three seats vote and that host is under 2 s late. See docs/schedule.md.

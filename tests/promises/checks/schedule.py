@@ -20,7 +20,7 @@ ROOM_OF_A_STRICT_BUDGET = 32
 # Over so many bits owed, the least and the most wait in ms.
 DEBT_BANDS = ((32, 0, 8), (37, 0, 16), (41, 0, 32), (45, 0, 64), (49, 0, 128), (54, 128, 256),
               (60, 256, 256), (75, 512, 512), (90, 2048, 2048))
-SECONDS_A_BIT = 60
+SECONDS_A_BIT = 80
 UNLOGGED_BITS = 8  # The later tries of a slip that was under way when its gateway was lost.
 ALLOWANCE_RUNG = WAITS_MS.index(128)  # A guest with a limit on its requests stays on it.
 LIFT_SECONDS = 3  # After the last refusal.
@@ -235,6 +235,17 @@ def _sealing(view):
     return view["epoch"], _slips_of("resumption", view)
 
 
+def _is_held_long(guest, earlier, later):
+    """Whether a guest that owed over 16 bits had just one slip, a short one that was charged."""
+    (then, before), (now, after) = earlier, later
+    requests = _made_within(guest, then - STATUS_AGE, now)
+    return (before["bits_owed"] > DEBT_BANDS[0][0] / 2 and before["rung"] == before["least_rung"]
+            and after["bits_owed"] > before["bits_owed"] + 1 and after["slips"] == before["slips"] + 1
+            and _slips_of("late-step", before) != _slips_of("late-step", after)
+            and not _slips_of("overload", after) and guest.rate and requests
+            and all(each.reply and each.reply.ended - each.made < 0.4 for each in requests))
+
+
 def the_ladder_holds_on(record):
     """A hold begins after the last status before its rung, and ends by the first one below it."""
     views = _fresh_views(record)
@@ -246,6 +257,8 @@ def the_ladder_holds_on(record):
                 continue
             took = now - then + STATUS_AGE  # At most.
             least = before["debt_s"] - before["slip_budget"] * guest.slip_refill
+            if _is_held_long(guest, earlier[-1], later[0]):
+                least = max(least, LONGEST_HOLD)
             if took < least:
                 yield "no-hurried-descent", (f"{guest.name} at {now:.3f}: {took:.2f} s on rung "
                                              f"{held['rung']}, and not {least:.2f}: from {before} "

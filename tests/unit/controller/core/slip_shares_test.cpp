@@ -75,6 +75,26 @@ TEST_F(Shares, ADebtOfBitsStaysWithItsShareEvenUnderANewLeader) {
   EXPECT_EQ(start("other", "bob").value().spec.leak_debt.value, 0ns);
 }
 
+// A sibling has a share of its own, which the tenant's bound counts.
+TEST_F(Shares, NoOrderOfDeploymentsShedsADebtOfBits) {
+  format_of_logs = Format::kFourth;
+  set_quota(2);
+  leak_debts[start("first").value().spec.id] = 1h;
+  ASSERT_TRUE(start("second"));
+  for (int round = 0; round < 4; ++round) {
+    wait(100ms);
+    ASSERT_TRUE(stop(round < 2 ? "first" : "second"));
+    ASSERT_TRUE(stop(round < 2 ? "second" : "first"));
+    Duration owed{};
+    for (const char* name : {"first", "second"}) {
+      const GuestSpec heir = start(name).value().spec;
+      owed += leak_debts[heir.id] = heir.leak_debt.value;
+    }
+    EXPECT_GT(owed, 59min);
+    EXPECT_FALSE(start("third"));
+  }
+}
+
 TEST_F(Shares, TheOperatorsGuestsInheritNothing) {
   leave_a_debt(kBudget, "");
   EXPECT_EQ(count_keys(cluster::keys::kShares), 0u);

@@ -65,9 +65,9 @@ TEST_F(DeadlinePolicyTest, IgnoresAFloodAndFollowsALastingChange) {
   after(10min, 9ms);
   EXPECT_EQ(after(2min, 200ms), 12ms);
   EXPECT_EQ(after(10min, 9ms), 12ms);
-  EXPECT_EQ(after(318s, 26ms), 12ms);
-  EXPECT_EQ(after(2s, 26ms), 27ms) << "it chooses at the ages of 640 s, 1,140, 1,640 and 2,140";
-  EXPECT_EQ(after(498s, 9ms), 27ms);
+  EXPECT_EQ(after(518s, 26ms), 12ms);
+  EXPECT_EQ(after(2s, 26ms), 27ms) << "it chooses at the ages of 640 s, 1,040, 1,440 and 1,840";
+  EXPECT_EQ(after(398s, 9ms), 27ms);
   EXPECT_EQ(after(2s, 9ms), 12ms);
 }
 

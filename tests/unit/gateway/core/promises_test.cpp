@@ -10,6 +10,17 @@ namespace {
 class Promises : public Stage, public testing::WithParamInterface<ReleaseRule> {
  protected:
   Promises() { spec.timing.release = GetParam(); }
+
+  // Two hosts are still slow. Only a rung that covers them may put a batch back on its anchor.
+  void expect_last_median_late_by(Duration least, Rung sealed_on) {
+    const trace::Decided last = gateway->decisions_of(spec.id).back();
+    if (GetParam() == ReleaseRule::kScheduled && last.time == last.anchor) {
+      EXPECT_GE(wait_on(spec.timing, sealed_on), least);
+      EXPECT_GT(report().leak.value.bits(), 0);
+    } else {
+      EXPECT_GE(last.time, last.anchor + least);
+    }
+  }
 };
 
 const auto kRules = testing::Values(ReleaseRule::kScheduled, ReleaseRule::kAtOnce);
@@ -92,8 +103,10 @@ TEST_P(Promises, TwoHostsBehindASlowNetworkMoveTheMedianOfASteadyGuest) {
     send();
     world.scheduler.run_for(spec.timing.tick);
   }
+  const Rung rung = report().rung;
   call();
   EXPECT_GE(latest_median(gateway->decisions_of(spec.id)), 40ms);
+  expect_last_median_late_by(40ms, rung);
 }
 
 TEST_P(Promises, HostsThatLogBatchesButDoNotRunThemLeaveTheMedianAlone) {
@@ -112,8 +125,10 @@ TEST_P(Promises, TwoHostsThatTakeBatchesButLogThemLateMoveTheMedian) {
     send();
     world.scheduler.run_for(spec.timing.tick);
   }
+  const Rung rung = report().rung;
   ASSERT_TRUE(is_answered(answers.back(), 2s));
   EXPECT_GT(latest_median(gateway->decisions_of(spec.id)), spec.timing.grace);
+  expect_last_median_late_by(spec.timing.grace + 1ns, rung);
 }
 
 TEST_P(Promises, AGatewayThatIsLateForEveryTickStillSeals) {

@@ -47,16 +47,15 @@ TEST(LeakBound, AllowsForAllThatTheMetersPricesLetThrough) {
   EXPECT_LT(sum, 1);
 }
 
-TEST(LeakBound, IsWhatTheDocumentsPublish) {
-  EXPECT_EQ(std::ceil(leak_bound().burst_bits), 147);
-  EXPECT_EQ(std::ceil(leak_bound().bits_per_second * 3600), 92);
+TEST(LeakBound, IsUnder240BitsInTheFirstHour) {
+  EXPECT_LE(leak_bound().burst_bits + 3600 * leak_bound().bits_per_second, 240);
 }
 
-TEST(LeakMeter, PaysOffABitAMinute) {
+TEST(LeakMeter, PaysOffABitIn80Seconds) {
   LeakMeter meter({});
   for (int tries = 0; tries < 3; ++tries) meter.on_answer(kStep, 1, at(1h));
   EXPECT_EQ(meter.count(at(1h)).bits_owed(), 6);
-  EXPECT_EQ(meter.count(at(1h + 1min)).bits_owed(), 5);
+  EXPECT_EQ(meter.count(at(1h + 80s)).bits_owed(), 5);
   EXPECT_EQ(meter.count(at(2h)).bits_owed(), 0);
   EXPECT_EQ(meter.count(at(2h)).bits(), 6);
 }

@@ -143,5 +143,46 @@ TEST(ReleaseGate, KeepsHostsThatAreUnderTwoSecondsLateWithinTheBudget) {
   }
 }
 
+// A guest is never stopped for its slips, so hosts that go down can add a slip and its end.
+TEST(ReleaseGate, LetsAnyAttackerPastTheBudgetOnlyByTwoSlipsForEachOutage) {
+  for (unsigned trial = 0; trial < 40; ++trial) {
+    const unsigned seed = trial / 2;
+    const Duration tick = trial % 2 == 0 ? 5ms : Timing{}.tick;
+    const Timing timing{.tick = tick, .slip_burst = 5, .slip_refill = 20s};
+    std::minstd_rand random(seed);
+    BusyGuest guest(timing);
+    for (unsigned outages = 0; guest.now < at(10min);) {
+      const Duration stall = 1ms * (1 << random() % (5 + seed % 9));
+      outages += stall > wait_on(timing, top_rung(timing));
+      guest.run_for(stall + tick * (random() % 8), stalling(guest.now, stall));
+      const auto refills = guest.now.time_since_epoch() / timing.slip_refill;
+      ASSERT_LE(guest.budget.slips(), 5 + top_rung(timing) + refills + 2 * outages);
+    }
+  }
+}
+
+// The attacker makes any try below the top rung find one copy, by a chance that the seed sets.
+TEST(ReleaseGate, KeepsAnyOneHostWithinTheChargesThatTheBoundCounts) {
+  for (unsigned seed = 0; seed < 30; seed += 3) {
+    SlipBudget budget({}, {});
+    LeakMeter meter({});
+    ReleaseGate gate({}, budget, SlipKind::kLateStep, &meter);
+    std::minstd_rand random(seed);
+    for (VirtualTime now; now < at(1h); now += Timing{}.tick) {
+      const bool was_slipping = gate.is_slipping();
+      const unsigned one_in = was_slipping ? 1 + seed % 4 : 1 << seed / 2;
+      const bool is_late = gate.rung(now) < top_rung({}) && random() % one_in == 0;
+      gate.advance(now, {.settled = is_late ? VirtualTime::min() : VirtualTime::max()});
+      if (!gate.last_try()) continue;
+      if (is_late && !was_slipping) {
+        ASSERT_LE(
+            meter.count(now).half_bits,
+            (time_to_pay_off(kDebtBands.back().bits) + now.time_since_epoch()) / kToPayOffHalfABit);
+      }
+      meter.on_try(LeakQuestion::kStep, is_late ? 1 : 2, now, gate.last_try()->rung);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tercet::protocol

@@ -1,0 +1,263 @@
+#include "sim/meter_attacks.h"
+
+#include <cmath>
+#include <map>
+#include <numeric>
+
+#include "common/base/check.h"
+#include "lab/key/dialogue.h"
+#include "sim/key_rig.h"
+
+namespace tercet::sim {
+namespace {
+
+const key::SpyDeployment kAttackersReceiver{
+    key::SpyRole::kReceiver, "receiver", {"h1", "h2", "h3"}, 600};
+
+// No other host has room for the receiver, so its late seats stay.
+Simulation::Setup draw_full_setup(uint64_t seed) {
+  Simulation::Setup setup = draw_quiet_setup(seed);
+  setup.fleet.spare_memory_mib = kTightMemoryMib;
+  return setup;
+}
+
+// The slips that cost the same: those at a position from 2^level to 2^(level + 1) - 1, which climb
+// so many rungs.
+struct SlipClass {
+  unsigned level = 0;
+  Rung rungs = 1;
+
+  double cost() const {
+    const int position = half_bits_for_position(uint64_t{1} << level);
+    return std::accumulate(kHalfBitsForRepeats.begin(), kHalfBitsForRepeats.begin() + rungs - 1,
+                           position) /
+           2.0;
+  }
+  auto operator<=>(const SlipClass&) const = default;
+};
+using SlipCode = std::map<SlipClass, std::string>;
+
+// Huffman's code for the classes up to `largest` that are usable. Kraft's sum is about one
+// if each charged bit tells 0.85, which gives the best weights.
+SlipCode make_slip_code(SlipClass largest, const std::function<bool(SlipClass)>& is_usable) {
+  std::multimap<double, SlipCode> trees;
+  for (unsigned level = 1; level <= largest.level; ++level) {
+    for (Rung rungs = 1; rungs <= largest.rungs; ++rungs) {
+      const SlipClass each{level, rungs};
+      if (!is_usable(each)) continue;
+      trees.emplace(std::exp2(level - 0.85 * each.cost()), SlipCode{{each, ""}});
+    }
+  }
+  while (trees.size() > 1) {
+    double weight = 0;
+    SlipCode joined;
+    for (const char bit : {'0', '1'}) {
+      const auto tree = trees.extract(trees.begin());
+      weight += tree.key();
+      for (const auto& [each, word] : tree.mapped()) joined[each] = bit + word;
+    }
+    trees.emplace(weight, joined);
+  }
+  return trees.begin()->second;
+}
+
+// The attacker is given much: a second host that is late whenever the receiver likes, and the
+// receiver's exact debt. It spends what is paid off on rung 0, where a slip has the most lengths.
+// Near the end it spends the rest. Its last slip may cost anything, so that has the most positions.
+class PriceAttack {
+ public:
+  PriceAttack(Simulation& run, uint64_t seed) : run_(run), rig_(run) {
+    for (Random random(seed); key_.size() < 512;) key_ += random.percent(50) ? '1' : '0';
+  }
+
+  // Returns how many bits of the key's start the receiver has exactly right.
+  size_t send_key() {
+    run_.fleet.stop_recording();
+    TERCET_CHECK(rig_.deploy({key::SpyRole::kBystander, "bystander", {"h4", "h5", "h6"}, 600}));
+    for (int step = 0; step < 300; ++step) key::call(rig_, key::SpyRole::kBystander, "/").value();
+    TERCET_CHECK(rig_.deploy(kAttackersReceiver));
+    find_the_tick();
+
+    const RealTime end = rig_.now() + 1h;
+    while (rig_.now() < end - kLastFrame - kLongestFrame) {
+      const double most_debt = rig_.now() < end - 8min ? 0 : kDebtBands.back().bits;
+      if (debt() <= kDebtWithLongGrace) {
+        send_symbol(1, 32);  // A longer stall would be charged for its late median too.
+      } else if (debt() < kDebtWithLongGrace + 1) {
+        send_symbol(kHighestRung, 32);
+      } else if (debt() + 8 < most_debt && !is_about_to_descend()) {
+        send_symbol(kHighestRung, most_debt - debt());
+      }
+      run_.pass(5s);  // Any hold is over by then.
+    }
+    run_.pass(std::max(0ns, end - kLastFrame - rig_.now()));
+    send_last_symbol();
+    TERCET_CHECK(rig_.now() <= end);
+
+    const size_t right = std::ranges::mismatch(heard_, key_).in1 - heard_.begin();
+    fmt::print("{} bits of the key were exactly right, of {} heard; {} were charged\n", right,
+               heard_.size(), leak().bits());
+    return right;
+  }
+
+ private:
+  static constexpr Duration kTick = Timing{}.tick;
+  static constexpr double kDebtWithLongGrace = kDebtBands.front().bits / 2.0;
+  static constexpr Rung kHighestRung = 9;  // Beyond it, a congestion would be charged too.
+  static constexpr Duration kLongestFrame = 40s;
+  static constexpr unsigned kBitsOfLastPosition = 13;
+  static constexpr Duration kLastFrame = kTick * (1 << kBitsOfLastPosition) + 5s;
+
+  LeakCount leak() { return run_.report_of(rig_.receiver()).value().leak.value; }
+  double debt() { return leak().bits_owed(); }
+  bool is_about_to_descend() {
+    return std::ranges::any_of(kDebtBands, [&](const DebtBand& band) {
+      return debt() > band.bits && debt() < band.bits + 1;
+    });
+  }
+
+  // The moment just before a tick, when a request waits the least.
+  void find_the_tick() {
+    run_.pass(500ms);
+    const RealTime first = rig_.now();
+    std::pair best{Duration::max(), first};
+    for (Duration phase = 0ns; phase < kTick; phase += 500us) {
+      on_a_tick_ = first + phase;
+      best = std::min(best, {time_reply(), on_a_tick_});
+    }
+    std::tie(usual_, on_a_tick_) = best;
+  }
+  void await_tick() { run_.pass(((on_a_tick_ - rig_.now()) % kTick + kTick) % kTick); }
+
+  void ask(const std::function<void(Duration took)>& on_reply) {
+    rig_.ask(key::SpyRole::kBystander, "/", [](const auto&) {});
+    rig_.ask(key::SpyRole::kReceiver, "/", [on_reply, asked = rig_.now()](const auto& reply) {
+      on_reply(reply ? reply->received - asked : 1h);
+    });
+  }
+  Duration time_reply() {
+    await_tick();
+    std::optional<Duration> took;
+    ask([&](Duration time) { took = time; });
+    run_.await("a reply", 1min, [&] { return took.has_value(); });
+    return *took;
+  }
+  Rung rung_of(Duration took) const { return rung_within({}, took - usual_ + kTick / 2); }
+
+  // A host that is so late misses every try before this rung's.
+  Duration lateness_for(Rung rung) const { return usual_ + wait_on({}, rung - 1) + 1ms; }
+  void keep_second_host_late(Duration by) { run_.world.fabric.slow_down("h3", {by / 2, 0ns}); }
+  void push_to(Rung rung) {
+    run_.fleet.named("h1").node->process.loop.pause_for(lateness_for(rung));
+  }
+
+  // The sender's next bits, as a number.
+  size_t take(size_t bits) {
+    return std::stoul("0" + key_.substr(std::exchange(sent_, sent_ + bits), bits), nullptr, 2);
+  }
+  void hear(size_t number, unsigned bits) {
+    while (bits-- > 0) heard_ += (number >> bits) % 2 == 1 ? '1' : '0';
+  }
+
+  // One request at a time, so that none is under way after the slip and adds to the next position.
+  void send_symbol(Rung highest, double affordable) {
+    const Duration slot = time_reply();
+    const Rung base = rung_of(slot);
+    const auto levels = static_cast<unsigned>(std::log2(kLongestFrame / (slot + kTick)));
+    const SlipCode code = make_slip_code({levels - 1, highest - base}, [&](SlipClass each) {
+      // The gate skips the rungs below those of the new debt, so no slip can end on them.
+      const Duration owed = time_to_pay_off(static_cast<int>(std::ceil(debt() + each.cost())));
+      return each.cost() <= affordable && rung_for_leak_debt({}, owed, 0ns) <= base + each.rungs;
+    });
+    const auto& [sent, word] = *std::ranges::find_if(code, [&](const auto& each) {
+      return key_.compare(sent_, each.second.size(), each.second) == 0;
+    });
+    take(word.size());
+    const size_t pushed = (size_t{1} << sent.level) + take(sent.level);
+
+    keep_second_host_late(lateness_for(highest));
+    size_t position = 1;  // The try that ended the last slip was close too.
+    Rung rung = base;
+    while (rung == base && position < pushed) {
+      await_tick();
+      if (++position == pushed) push_to(base + sent.rungs);
+      rung = rung_of(time_reply());
+    }
+    keep_second_host_late(0ns);
+
+    const SlipClass seen{static_cast<unsigned>(std::bit_width(position)) - 1, rung - base};
+    if (!code.contains(seen)) run_.narration.violation("the receiver did not hear a symbol");
+    heard_ += code.at(seen);
+    hear(position, seen.level);
+    run_.narration.say("ATTACK: slot {}, rungs {} to {}, for {} bits; it has {} and owes {:.1f}",
+                       position, base, rung, seen.cost(), heard_.size(), debt());
+  }
+
+  void send_last_symbol() {
+    const Rung base = rung_of(time_reply());
+    const size_t pushed = take(kBitsOfLastPosition);
+    keep_second_host_late(lateness_for(base + 1));
+    await_tick();
+    const auto late = std::make_shared<std::optional<size_t>>();
+    for (size_t slot = 0; slot < size_t{1} << kBitsOfLastPosition && !*late; ++slot) {
+      if (slot == pushed) push_to(base + 1);
+      ask([=, this](Duration took) {
+        if (!*late && rung_of(took) > base) *late = slot;
+      });
+      run_.pass(kTick);
+    }
+    run_.pass(3s);
+    if (*late) hear(**late, kBitsOfLastPosition);
+  }
+
+  Simulation& run_;
+  SimulatedRig rig_;
+  std::string key_;
+  size_t sent_ = 0;
+  std::string heard_;
+  RealTime on_a_tick_;
+  Duration usual_{};  // From a request to its reply, on rung 0.
+};
+
+}  // namespace
+
+uint64_t key_by_the_prices(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_full_setup(seed));
+  const size_t bits = PriceAttack(run, seed).send_key();
+  if (bits >= 128) run.narration.violation("a key came through one host");
+  if (bits < 90) run.narration.violation("the attack is too weak to show anything");
+  return run.narration.fingerprint();
+}
+
+// A start waits for all three hosts, and the receiver's client times its first reply.
+uint64_t key_by_starts(uint64_t seed, bool tracing) {
+  constexpr Duration kSlot = 96ms;
+  Simulation run(seed, tracing, draw_full_setup(seed));
+  run.fleet.stop_recording();
+  SimulatedRig rig(run);
+  rig.starts_late = true;
+  rig.more_env = {"FIRST_MISSES=0"};
+  const RealTime first = rig.now();
+  key::Dialogue dialogue(seed, 4, 4);
+  for (int start = 1; dialogue.key_bits() < 128 && rig.now() < first + 1h; ++start) {
+    // A tenant's budget of slips lasts for 18 deployments at once, and then for one a minute.
+    run.pass(start <= 18 ? 2s : 60s);
+    rig.stop(key::SpyRole::kReceiver);
+    const key::Dialogue::Turn turn = dialogue.next_turn();
+    const RealTime began = rig.now();
+    run.fleet.named("h1").node->process.loop.pause_for(static_cast<int64_t>(turn.pushed_slot) *
+                                                       kSlot);
+    const bool replies =
+        rig.deploy(kAttackersReceiver) && key::call(rig, key::SpyRole::kReceiver, "/");
+    const auto slot = static_cast<size_t>((rig.now() - began) / kSlot);
+    dialogue.hear(replies && slot < turn.slots ? std::optional(slot) : std::nullopt,
+                  rig.now() - first);
+  }
+  const size_t bits = dialogue.key_bits();
+  fmt::print("{} bits of the key were exactly right in {:.0f} s\n", bits,
+             to_seconds(rig.now() - first));
+  if (bits >= 128) run.narration.violation("a key came through one host");
+  return run.narration.fingerprint();
+}
+
+}  // namespace tercet::sim
