@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""What the archive costs a guest that makes no calls, and how long a site takes to come back.
+"""What the archive costs a guest that makes no calls, what one archiver carries, and how long a site
+takes to come back.
 
 It needs `make configure-tests`, and `cmake --build build --target all hoarder_wasm`. Clusters are made under
 TMPDIR. A site takes three times its guests' size in memory, and on disk four times and twice more for each archiver.
@@ -12,6 +13,7 @@ import json
 import os
 import pathlib
 import shutil
+import signal
 import subprocess
 import tempfile
 import time
@@ -57,6 +59,38 @@ def measure_cost(options: argparse.Namespace) -> None:
             spent, archiving = cpu_seconds(folder, "*") - before[0], cpu_seconds(folder, "a*") - before[1]
         print(f"{archivers} archivers: {report['counts']['verified'] / spent:.0f} replies per CPU-second, "
               f"{archiving / spent:.1%} of the CPU in archivers", flush=True)
+
+
+def count_behind() -> int:
+    return sum(bool(guest["archive"]["behind"]) for guest in json.loads(tercet("status", "--json"))["guests"])
+
+
+def measure_load(options: argparse.Namespace) -> None:
+    """One archiver's work for each request, and then how soon it catches up after a stall."""
+    with cluster("--hosts", options.hosts, "--slots", 24, "--archivers", 1) as folder:
+        pid = json.loads((folder / "run/a1.json").read_bytes())["pid"]
+
+        def spent() -> tuple[float, int]:
+            return cpu_seconds(folder, "a*"), int(pathlib.Path(f"/proc/{pid}/io").read_bytes().split()[3])
+
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            bench = pool.submit(tercet, "bench", "--quiet", "--guests", options.guests, "--rate", options.rate,
+                                "--bodies=500", "--http2", "--duration", f"{options.seconds + 60}s")
+            time.sleep(20)
+            before = spent()
+            time.sleep(options.seconds)
+            cpu, written = (after - first for after, first in zip(spent(), before))
+            requests = options.rate * options.seconds
+            print(f"For each request, {cpu / requests * 1e6:.1f} µs of CPU and {written / requests:.0f} bytes written")
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(6)
+            os.kill(pid, signal.SIGCONT)
+            before, began = spent(), time.monotonic()
+            while count_behind():
+                time.sleep(0.1)
+            print(f"After a stall of 6 s it caught up in {time.monotonic() - began:.1f} s, "
+                  f"and wrote {spent()[1] - before[1] >> 20} MiB", flush=True)
+            bench.result()
 
 
 def post(url: str) -> bytes:
@@ -107,13 +141,14 @@ def measure_site(options: argparse.Namespace) -> None:
 
 
 def main() -> None:
+    measures = {"cost": measure_cost, "load": measure_load, "site": measure_site}
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("what", choices=("cost", "site"))
+    parser.add_argument("what", choices=measures)
     for name, default in (("rounds", 3), ("rate", 10000), ("seconds", 60),
                           ("guests", 200), ("mib", 64), ("hosts", 60), ("archivers", 3)):
         parser.add_argument("--" + name, type=int, default=default)
     options = parser.parse_args()
-    (measure_cost if options.what == "cost" else measure_site)(options)
+    measures[options.what](options)
 
 
 if __name__ == "__main__":

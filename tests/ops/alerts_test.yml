@@ -104,6 +104,22 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "An archiver's copy in S3 is 12m 0s behind."}
 
+  - name: archivers are overloaded
+    interval: 1m
+    input_series:
+      - {series: 'tercet_archiver_backlog_ratio{node="a1"}', values: 0.25 0.25 0.6x8}
+      - {series: 'tercet_archiver_failed_snapshots_total{node="a2"}', values: 0 0 20+20x8}
+      - {series: 'tercet_archiver_backlog_ratio{node="a3"}', values: 0.25x10}
+    alert_rule_test:
+      - {alertname: TercetArchiverOverloaded, eval_time: 3m}
+      - alertname: TercetArchiverOverloaded
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {node: a1, severity: warning}
+            exp_annotations: {summary: "The archiver a1 cannot keep up with its guests' logs or snapshots."}
+          - exp_labels: {node: a2, severity: warning}
+            exp_annotations: {summary: "The archiver a2 cannot keep up with its guests' logs or snapshots."}
+
   - name: a zone stays away
     interval: 1m
     input_series:

@@ -18,6 +18,21 @@ Simulation::Setup draw_archived_setup(uint64_t seed) {
   return setup;
 }
 
+// As a backlog on the link would. Frames can be joined, and an empty one is a ping.
+void delay_feed(Simulation& run, const std::string& gateway, const std::string& archiver,
+                Duration by) {
+  run.world.fabric.tamper = [=, &run, others = run.world.fabric.tamper, has_hello = false,
+                             held = std::multimap<Instant, Bytes>()](const std::string& from,
+                                                                     const std::string& to,
+                                                                     Bytes& frame) mutable {
+    others(from, to, frame);
+    if (from != gateway || to != archiver || !std::exchange(has_hello, true)) return;
+    const Instant now = run.world.scheduler.now();
+    held.emplace(now + by, std::exchange(frame, {}));
+    while (held.begin()->first <= now) frame += held.extract(held.begin()).mapped();
+  };
+}
+
 class ArchiveStory {
  public:
   ArchiveStory(uint64_t seed, bool tracing, const Simulation::Setup& setup)
@@ -385,6 +400,39 @@ uint64_t one_archiver_is_lost(uint64_t seed, bool tracing) {
   // An output's place in its tick is drawn, and differs between the runs.
   TERCET_CHECK(with <= without + Timing{}.tick + 1ms);
   return fingerprint;
+}
+
+uint64_t busy_archiver_catches_up(uint64_t seed, bool tracing) {
+  Simulation::Setup setup;
+  setup.fleet.archivers = 1;
+  const bool is_feed_late = seed % 2 == 0;
+  if (!is_feed_late) setup.fleet.gateway.checkpoint_ages = {20ms, 0ms};
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  Machine& archiver = *run.fleet.with_role(Role::kArchiver).front();
+  run.send_traffic(3s);
+  run.pass(20s);
+  run.fleet.kill(archiver);
+  archiver.disk.restore({});
+  run.pass(20s);
+  run.fleet.start(archiver);
+
+  // Either each snapshot comes 2 s before its announcement, or 64 more hashes are agreed meanwhile.
+  const std::string gateway = run.census.guests().begin()->second.assignment.gateway.value;
+  if (is_feed_late) {
+    delay_feed(run, gateway, archiver.name, 2s);
+  } else {
+    archiver.node->process.loop.pace.bulk = 3s;
+  }
+  send_burst(run, 1500, 20s);
+  run.pass(20s);
+  const archive::FeedServer::Counters& counters =
+      dynamic_cast<const ArchiverNode&>(*archiver.node).archiver().counters();
+  if (counters.snapshots_stored == 0 || counters.snapshots_failed > 0) {
+    run.narration.violation("the archiver stored {} snapshots, and gave up {}",
+                            counters.snapshots_stored, counters.snapshots_failed);
+  }
+  return run.narration.fingerprint();
 }
 
 uint64_t archive_rots_before_a_stop(uint64_t seed, bool tracing) {

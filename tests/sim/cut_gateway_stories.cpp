@@ -90,7 +90,7 @@ uint64_t start_on_a_cut_gateway(uint64_t seed, bool tracing) {
 uint64_t gateway_cut_from_the_spares(uint64_t seed, bool tracing) {
   CutGateways scene(2, seed, tracing);
   std::vector<Machine*> near = seats_of(scene.run, scene.guest);
-  near.pop_back();
+  near.resize(2);  // With three of four, a gateway keeps its guest.
   scene.cut(scene.own(), near);
   return scene.await(1, 12s);
 }
@@ -104,7 +104,7 @@ uint64_t mended_gateway(uint64_t seed, bool tracing) {
   scene.mend();
   scene.run.pass(30s);
   std::vector<Machine*> near = seats_of(scene.run, scene.guest);
-  near.pop_back();
+  near.resize(2);  // With three of four, a gateway keeps its guest.
   scene.cut(scene.own(), near);
   return scene.await(1, 12s);
 }
@@ -158,7 +158,7 @@ uint64_t gateway_cut_from_one_seat(uint64_t seed, bool tracing) {
     if (std::ranges::count(near, host) == 0) scene.run.fleet.kill(*host);
   }
   scene.run.pass(1s);
-  near.pop_back();
+  near.resize(2);  // With three of four, a gateway keeps its guest.
   scene.cut(scene.own(), near);
   for (int round = 0; round < 25; ++round) {
     send_burst(scene.run, 1, 1ms);

@@ -109,6 +109,7 @@ Simulation::Setup draw_setup_with_spare_hosts(uint64_t seed) {
   Simulation::Setup setup = draw_setup_of_one_guest(seed);
   setup.fleet.hosts = setup.fleet.labels = 7;
   setup.spec.program_size = controller::kSmallestProgramWithStandby - 1;
+  setup.needs_data_in_memory = true;  // Or a fourth seat would spare it the learner.
   return setup;
 }
 

@@ -10,6 +10,7 @@ uint64_t full_store_among_faults(uint64_t seed, bool tracing) {
   setup.books_results = true;
   setup.spec.mips = 200;
   setup.spec.data_mib = 2;
+  setup.needs_data_in_memory = true;
   Simulation run(seed, tracing, setup);
   Nemesis nemesis(run);
   const GuestId guest = run.census.guests().begin()->first;

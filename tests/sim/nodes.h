@@ -99,6 +99,7 @@ class ArchiverNode final : public Node {
 
   Result<> open(Disk& disk, cluster::ArchiverRecord self, archive::Archiver::Options options);
   bool ready() const override { return archiver_->ready(); }
+  const archive::Archiver& archiver() const { return *archiver_; }
 
  private:
   std::unique_ptr<archive::Archiver> archiver_;

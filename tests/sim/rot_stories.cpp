@@ -1,6 +1,7 @@
 #include "sim/rot_stories.h"
 
 #include "common/base/codec.h"
+#include "host/storage/file_name.h"
 #include "host/storage/snapshot_file.h"
 #include "protocol/core/frame.h"
 #include "sim/scenes.h"
@@ -19,9 +20,10 @@ void come_to_rest(Simulation& run) {
 }
 
 // Roots, indexes, cores, pages, blocks and modules are all hit in some seeds, and spared in others.
-void rot_files(Simulation& run, Machine& host) {
+void rot_files(Simulation& run, Machine& host, bool spares_cold_pages) {
   const uint64_t share = run.random.between(5, 100);
   for (const auto& [name, content] : host.disk.image()) {
+    if (spares_cold_pages && name.starts_with(storage::kColdPagesPrefix)) continue;
     if (run.random.percent(10) && name.starts_with("snapshot-")) {
       run.narration.say("FAULT: {} of {} is gone", name, host.name);
       const auto on_remove = std::exchange(host.disk.on_remove, nullptr);
@@ -73,14 +75,18 @@ void check_hash(Simulation& run, const Machine& host, GuestId guest) {
   FakeDisk copy;
   copy.restore(host.disk.image());
   const GuestSpec& spec = run.census.find(guest)->spec;
-  const auto reader =
-      storage::SnapshotFile::open(copy, guest, storage::ReplicaKey::read_all(copy)->keys[guest])
-          .value()
-          ->read();
+  const storage::SharedKey key = storage::ReplicaKey::read_all(copy)->keys[guest];
+  const auto pages = std::make_shared<cold::PageFile>([&] {
+    return storage::open_pages(copy, storage::file_name(storage::kColdPagesPrefix, guest.value),
+                               key);
+  });
+  const auto snapshot = storage::SnapshotFile::open(copy, guest, key).value();
+  snapshot->keep_cold_pages_in(*pages);
+  const auto reader = snapshot->read();
   replica::Restorer restorer(spec);
   while (const auto piece = reader->next().value()) TERCET_CHECK(restorer.apply(*piece));
   const auto program = replica::load_program(copy.image().at("module-" + spec.module)).value();
-  if (!restorer.finish(program, reader->checkpoint().hash)) {
+  if (!restorer.finish(program, reader->checkpoint().hash, reader->cold())) {
     run.narration.violation("{} holds a snapshot that no restore would accept", host.name);
   }
 }
@@ -163,15 +169,18 @@ uint64_t rot_in_turn(uint64_t seed, bool tracing) {
   warm_up(run);
   come_to_rest(run);
   const bool is_busy = run.random.percent(50);
+  // A replica that reads a rotten cold page is not sound, and may be rebuilt once.
+  const bool spares_cold_pages = !Simulation::guests_are_cold || seed % 2 == 1;
+  const size_t unsound = spares_cold_pages ? 0 : run.census.find(guest)->assignment.seats.size();
   for (Machine* host : seats_of(run, guest)) {
     // A page that has changed since the last snapshot cannot be put back from the replica.
     if (is_busy) warm_up(run);
     run.await("the clients", 10s, [&] { return run.clients.idle(); });
-    rot_files(run, *host);
+    rot_files(run, *host, spares_cold_pages);
     for (Duration passed = 0s; passed < kTimeToMend; passed += 10s) run.pass(10s);
     check_files(run, *host, guest);
   }
-  if (run.report_of(guest).value().counters.rebuilds > 0) {
+  if (run.report_of(guest).value().counters.rebuilds > unsound) {
     run.narration.violation("a sound replica was given up");
   }
   if (run.random.percent(50)) {
@@ -201,6 +210,9 @@ uint64_t rot_meets_a_transfer(uint64_t seed, bool tracing) {
     nemesis.kill(lost, kForGood);
     run.pass(100ms);
     run.await("another fourth seat", 10s, [&] { return &await_fourth_seat(run, guest) != &lost; });
+    // The transfer has met the rot, so from here on only the disks count.
+    run.custody.forget_rot();
+    run.census.on_swap(*run.census.find(guest));
   }
   take_a_host_away(run, nemesis, guest);
   expect_replies(run, "replies from the new seats", 1s);

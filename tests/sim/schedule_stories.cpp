@@ -380,7 +380,8 @@ uint64_t same_slips_with_a_straggler(uint64_t seed, bool tracing) {
 
 uint64_t same_refusals(uint64_t seed, bool tracing) {
   Comparison comparison(seed, tracing);
-  const bool has_slow_clock = seed % 4 == 0;
+  const bool has_slow_clock =
+      seed % 4 == 0 && !Simulation::guests_are_cold;  // Those are never slow.
   const auto observe = [&](Random variant) {
     comparison.narration.say("ONE PACE OF THE HOSTS");
     Simulation::Setup setup = draw_scheduled_setup(seed);

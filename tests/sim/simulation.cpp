@@ -87,7 +87,8 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
   if (guests_use_crypto) spec_.mips = std::max(spec_.mips, 200U);
   if (guests_are_cold || setup.has_cold_pages) {
     spec_.mips = std::max(spec_.mips, 200U);
-    if (setup.has_cold_pages || (seed % 5 != 0 && !setup.needs_three_seats))
+    const bool may_start_cold = !setup.needs_three_seats && !setup.needs_data_in_memory;
+    if (setup.has_cold_pages || (seed % 5 != 0 && may_start_cold))
       spec_.data_mib = 2 * kMaxDataMibInMemory;
   }
   if ((guests_are_large && !setup.needs_three_seats) || setup.large_guests) {
@@ -107,7 +108,7 @@ Simulation::Simulation(uint64_t seed, bool tracing, const Setup& setup)
   for (const auto& [probe, cost] : setup.fleet.pace.cpu_costs) patience += cost;
   await("the guests to start", patience,
         [&] { return census.guests().size() == setup.guests && all_healthy(); });
-  if (!guests_are_large) return;
+  if (!guests_are_large && !(guests_are_cold && keeps_data_on_disk(spec_.data_mib))) return;
   pass(100ms);
   await("the standbys to be seated", 4 * patience, [&] {
     const auto is_changing = [](const auto& guest) {

@@ -20,6 +20,7 @@ class Simulation {
     GuestSpec spec;
     std::map<std::string, Duration> calendar_errors;  // By label, from before the deployments.
     bool needs_three_seats = false;                   // No option may make its guests large.
+    bool needs_data_in_memory = false;                // Nor start them with their files on disk.
     bool large_guests = false;    // Their programs are said to be large, so they have four seats.
     bool books_results = false;   // The guests are built with tally/booking.c.
     bool has_cold_pages = false;  // With tally/cold.c, and a quota that is kept on disk.

@@ -95,9 +95,10 @@ uint64_t learner_starves(uint64_t seed, bool tracing) {
   if (Simulation::guests_are_large) await_fourth_seat(run, guest);
   warm_up(run);
   send_burst(run, 100, 4s);
+  const bool has_four_seats = assignment_of(run).has_four_seats();
   nemesis.kill(nemesis.some_seat(), kForGood);
   // With four seats it takes a second loss to need a learner.
-  if (Simulation::guests_are_large) {
+  if (has_four_seats) {
     run.pass(run.random.between(1ms, 100ms));
     const std::vector<Machine*> seats = seats_of(run, guest);
     nemesis.kill(*seats[seats.front()->node ? 0 : 1], kForGood);

@@ -120,7 +120,8 @@ void hinder_learners(Simulation& run, Nemesis& nemesis, size_t count,
                      const std::vector<std::string>& others) {
   std::set<HostId> hindered;
   const auto hinder = [&] {
-    const auto& learner = run.census.guests().begin()->second.assignment.learner;
+    const Assignment& assignment = run.census.guests().begin()->second.assignment;
+    const auto& learner = assignment.learner ? assignment.learner : assignment.standby;
     if (learner && hindered.insert(learner->member.host).second) {
       run.narration.say("FAULT: learner {} is hindered", learner->member.host);
       for (const std::string& other : others) {
@@ -140,6 +141,7 @@ uint64_t learner_stalls(uint64_t seed, bool tracing) {
   run.pass(1s);
   const std::vector<Machine*> seats = seats_of(run, run.census.guests().begin()->first);
   send_burst(run, 100, 4s);
+  if (seats.size() > 3) nemesis.kill(*seats[3], kForGood);  // Or it would need no learner.
   take_away(run, nemesis, *seats[0]);
   hinder_learners(run, nemesis, 1, {seats[0]->name, seats[1]->name, seats[2]->name});
   run.pass(run.random.between(0ms, 500ms));
@@ -176,11 +178,19 @@ uint64_t slow_suppliers(uint64_t seed, bool tracing) {
 }
 
 uint64_t learners_unreachable(uint64_t seed, bool tracing) {
-  Simulation run(seed, tracing, draw_roomy_setup(seed));
+  Simulation::Setup setup = draw_roomy_setup(seed);
+  if (Simulation::guests_are_cold)
+    setup.fleet.labels = ++setup.fleet.hosts;  // For the fourth seat.
+  Simulation run(seed, tracing, setup);
   Nemesis nemesis(run);
   warm_up(run);
   send_burst(run, 100, 4s);
   nemesis.kill(nemesis.some_seat(), kForGood);
+  if (const auto& [guest, record] = *run.census.guests().begin();
+      record.assignment.has_four_seats()) {
+    const std::vector<Machine*> seats = seats_of(run, guest);
+    nemesis.kill(*seats[seats.front()->node ? 0 : 1], kForGood);
+  }
   hinder_learners(run, nemesis, 3, {nemesis.some_gateway().name});
   run.pass(5s);
   return conclude(run, nemesis, 2s);
@@ -688,6 +698,7 @@ constexpr std::array kStories = {
     Story{"stop-and-restore", 0, stops_lose_nothing},
     Story{"one-archiver-lost", 0, one_archiver_is_lost},
     Story{"archive-rots", 0, archive_rots},
+    Story{"busy-archiver", 0, busy_archiver_catches_up},
     Story{"archive-rots-before-a-stop", 0, archive_rots_before_a_stop},
     Story{"many-tenants", 0, many_tenants},
     Story{"hostile-host", 0, hostile_host},

@@ -102,6 +102,7 @@ uint64_t new_format_among_faults(uint64_t seed, bool tracing) {
   Random random(seed * 37);
   Simulation::Setup setup = draw_setup_for_upgrades(seed, random);
   --setup.fleet.formats.newest;
+  setup.needs_data_in_memory = true;
   Simulation run(seed, tracing, setup);
   Nemesis nemesis(run);
 

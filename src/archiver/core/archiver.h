@@ -37,6 +37,7 @@ class Archiver {
   bool ready() const { return site_->is_registered(); }
   AskHealth::Answer health() const;
   size_t count_followed() const { return feeds_.count_followed(); }
+  const FeedServer::Counters& counters() const { return feeds_.counters(); }
   ArchiveStore& store() { return *store_; }
   const ColdArchive& cold_pages() const { return cold_; }
 

@@ -9,7 +9,8 @@ namespace {
 // Each holds a whole state in memory. A renewal leaves room for the guests whose calls wait.
 constexpr size_t kFetchesAtOnce = 8;
 constexpr size_t kRenewalsAtOnce = 2;
-constexpr Duration kAgreementPatience = 1s;
+constexpr unsigned kRemindersWithoutAgreement = 4;  // A second's.
+constexpr Duration kLongestWaitForAgreement = 30s;
 
 Bytes fenced_frame(const GuestSpec& spec, Epoch epoch) {
   return encode(ForGuest<ToGateway>{succession_of(spec), spec.id, epoch, Fenced{}});
@@ -58,7 +59,9 @@ bool FeedServer::on_message(GatewayFeeds& gateway, ForGuest<FromGateway> address
   }
 
   if (auto* saved = std::get_if<SavedEntries>(&addressed.message)) {
+    counters_.log_bytes += saved->packed.bytes.size();
     if (!follower.append(std::move(*saved))) return false;
+    note_agreement(addressed.succession, *follower.run());
   } else if (auto* revised = std::get_if<ReviseSpec>(&addressed.message)) {
     follower.revise(std::move(revised->spec));
   } else if (const auto* closed = std::get_if<CloseFeed>(&addressed.message)) {
@@ -127,6 +130,7 @@ void FeedServer::tell_of_seal(GuestId succession) {
 // The gateway names the suppliers several times a second, and each try asks the next of them.
 void FeedServer::fetch_snapshot(GuestId succession, Session& session,
                                 const std::vector<Member>& suppliers) {
+  if (unconfirmed_.contains(succession)) ++unconfirmed_.at(succession).reminders;
   const LogFollower& follower = *session.follower;
   const StoredLog status = follower.status();
   if (status.wants_snapshot == 0 || suppliers.empty() || fetches_.contains(succession) ||
@@ -137,28 +141,51 @@ void FeedServer::fetch_snapshot(GuestId succession, Session& session,
   const Member& supplier = suppliers[session.supplier_turn++ % suppliers.size()];
   const auto take = [this, succession, supplier,
                      run = follower.run()->number](Result<ReplayBase> base) {
-    fetches_.erase(succession);
+    const Fetch fetch = std::move(fetches_.extract(succession).mapped());
     if (!base) {
       TERCET_PROBE("archiver: got no sound snapshot from a host");
+      counters_.snapshots_failed += !fetch.transfer->checkpoint().is_genesis();
       return;
     }
+    discard_abandoned_snapshots();
+    const bool is_agreed = fetch.agreed == base->checkpoint;
     unconfirmed_[succession] = {
-        {run, std::move(*base)}, parts_.loop.now() + kAgreementPatience, supplier};
+        {run, std::move(*base)}, is_agreed, parts_.loop.now() + kLongestWaitForAgreement, supplier};
     confirm_snapshot(succession);
   };
-  fetches_[succession] = std::make_unique<SnapshotFetch>(
+  fetches_[succession].transfer = std::make_unique<SnapshotFetch>(
       parts_.loop, network_, parts_.store, follower.spec(), supplier, status.wants_snapshot, take);
+}
+
+void FeedServer::note_agreement(GuestId succession, const LogRun& run) {
+  if (const auto found = fetches_.find(succession); found != fetches_.end()) {
+    const Checkpoint& named = found->second.transfer->checkpoint();
+    if (std::ranges::count(run.agreed, named) > 0) found->second.agreed = named;
+  }
+  const auto waiting = unconfirmed_.find(succession);
+  if (waiting != unconfirmed_.end() && run.ends_at() < waiting->second.added.base.taken)
+    waiting->second.reminders = 0;
+}
+
+// Their feeds have closed, and have not come back.
+void FeedServer::discard_abandoned_snapshots() {
+  std::erase_if(unconfirmed_, [this](const auto& each) {
+    const bool is_abandoned = !follows(each.first) && parts_.loop.now() >= each.second.until;
+    if (is_abandoned) discard_file_of(each.second.added.base);
+    return is_abandoned;
+  });
 }
 
 void FeedServer::confirm_snapshot(GuestId succession) {
   const auto found = unconfirmed_.find(succession);
-  if (found == unconfirmed_.end()) return;
-  AddBase& added = found->second.added;
-  const auto session = sessions_.find(succession);
-  const LogRun* run = session == sessions_.end() ? nullptr : session->second.follower->run();
+  if (found == unconfirmed_.end() || !follows(succession)) return;
+  Unconfirmed& waiting = found->second;
+  AddBase& added = waiting.added;
+  const LogRun* run = sessions_.at(succession).follower->run();
   const bool is_of_run = run && run->number == added.run;
 
-  if (is_of_run && std::ranges::count(run->agreed, added.base.checkpoint) > 0) {
+  if (is_of_run &&
+      (waiting.is_agreed || std::ranges::count(run->agreed, added.base.checkpoint) > 0)) {
     TERCET_PROBE("archiver: stored a snapshot");
     // An upgrade may have been ordered while the host was being asked.
     for (const LoggedUpgrade& upgrade : run->upgrades) {
@@ -167,8 +194,9 @@ void FeedServer::confirm_snapshot(GuestId succession) {
         added.base.modules.push_back(upgrade.module);
       }
     }
-    add_base(std::move(added), found->second.supplier);
-  } else if (is_of_run && parts_.loop.now() < found->second.until) {
+    add_base(std::move(added), waiting.supplier);
+  } else if (is_of_run && waiting.reminders < kRemindersWithoutAgreement &&
+             parts_.loop.now() < waiting.until) {
     return;
   } else {
     if (is_of_run)
@@ -183,6 +211,7 @@ void FeedServer::add_base(AddBase added, const Member& supplier) {
     if (!cold) return discard_file_of(added.base);
     added.base.cold = *cold;
     parts_.store.record(added);
+    ++counters_.snapshots_stored;
     report_soon(succession_of(added.base.spec));
   };
   const ColdArchive::OnFetched done = lifetime_.guard(record);
@@ -191,7 +220,8 @@ void FeedServer::add_base(AddBase added, const Member& supplier) {
                  : parts_.cold.fetch(network_, added.base.spec, supplier, root, done);
 }
 
-void FeedServer::discard_file_of(const ReplayBase& base) const {
+void FeedServer::discard_file_of(const ReplayBase& base) {
+  ++counters_.snapshots_failed;
   parts_.loop.offload(
       Lane::kBulk, [&disk = parts_.store.disk(), file = base.file] { (void)disk.remove(file); },
       [] {});

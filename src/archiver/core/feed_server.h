@@ -11,6 +11,12 @@ namespace tercet::archive {
 
 class FeedServer {
  public:
+  struct Counters {
+    uint64_t log_bytes = 0;
+    uint64_t snapshots_stored = 0;
+    uint64_t snapshots_failed = 0;  // That a host had begun to send.
+  };
+
   FeedServer(const LogFollower::Dependencies& parts, Network& network,
              std::function<void(const std::string&)> warn)
       : parts_(parts), network_(network), warn_(std::move(warn)) {}
@@ -30,6 +36,7 @@ class FeedServer {
   void report_soon(GuestId succession);
 
   size_t count_followed() const { return sessions_.size(); }
+  const Counters& counters() const { return counters_; }
 
  private:
   struct GatewayFeeds {
@@ -43,11 +50,21 @@ class FeedServer {
     size_t supplier_turn = 0;
   };
 
-  // A snapshot may come before the entry that announces its hash.
+  // A slow one may outlast the run's list of agreed hashes.
+  struct Fetch {
+    std::unique_ptr<SnapshotFetch> transfer;
+    std::optional<Checkpoint> agreed;
+  };
+
+  // A snapshot may come before the entry that announces its hash, and long before if the feed has a
+  // backlog. To fetch it again would add to that. So the wait is counted in the feed's own
+  // SnapshotSuppliers, from when its entries are no longer older than the snapshot.
   struct Unconfirmed {
     AddBase added;
+    bool is_agreed = false;
     RealTime until;
     Member supplier;
+    unsigned reminders = 0;
   };
 
   bool on_frame(GatewayFeeds& gateway, const SharedBytes& frame);
@@ -56,10 +73,12 @@ class FeedServer {
   void close(const GatewayFeeds& gateway);
 
   void fetch_snapshot(GuestId succession, Session& session, const std::vector<Member>& suppliers);
+  void note_agreement(GuestId succession, const LogRun& run);
   void confirm_snapshot(GuestId succession);
+  void discard_abandoned_snapshots();
 
   void add_base(AddBase added, const Member& supplier);
-  void discard_file_of(const ReplayBase& base) const;
+  void discard_file_of(const ReplayBase& base);
   void report();
 
   const LogFollower::Dependencies parts_;
@@ -67,9 +86,10 @@ class FeedServer {
   const std::function<void(const std::string&)> warn_;
   std::list<GatewayFeeds> gateways_;
   std::map<GuestId, Session> sessions_;  // These are all by succession.
-  std::map<GuestId, std::unique_ptr<SnapshotFetch>> fetches_;
+  std::map<GuestId, Fetch> fetches_;
   std::map<GuestId, Unconfirmed> unconfirmed_;
   std::set<GuestId> to_report_;
+  Counters counters_;
   Lifetime lifetime_;
 };
 

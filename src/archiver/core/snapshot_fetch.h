@@ -18,6 +18,9 @@ class SnapshotFetch {
                 const Member& supplier, Index at_least, Done done);
   ~SnapshotFetch();
 
+  // As its host names it, once that has answered.
+  const Checkpoint& checkpoint() const { return base_.checkpoint; }
+
  private:
   class Import;
 

@@ -68,6 +68,17 @@ class ArchiverRole final : public node::NodeRole {
     metrics.gauge("tercet_archiver_followed_guests", "Guests whose gateways feed it.",
                   archiver_->count_followed());
     metrics.gauge("tercet_archiver_stored_bytes", "The size of its archive.", health.bytes);
+    const FeedServer::Counters& counters = archiver_->counters();
+    metrics.counter("tercet_archiver_log_bytes_total", "Compressed log that gateways have sent it.",
+                    counters.log_bytes);
+    metrics.counter("tercet_archiver_snapshots_total", "Snapshots that it has stored.",
+                    counters.snapshots_stored);
+    metrics.counter("tercet_archiver_failed_snapshots_total",
+                    "Snapshots that it began to fetch, and gave up.", counters.snapshots_failed);
+    metrics.gauge(
+        "tercet_archiver_backlog_ratio",
+        "How full its journal is. Up to 0.25 its disk keeps up, and at 1 it takes no more.",
+        archiver_->store().backlog());
     metrics.gauge("tercet_archiver_s3_lag_seconds",
                   "How long ago S3 last had all its closed files. Zero without --s3-url.",
                   s3_copy_ ? to_seconds(s3_copy_->lag()) : 0);

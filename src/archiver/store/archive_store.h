@@ -51,10 +51,12 @@ class ArchiveStore {
   void give_up(const Error& error);
   uint64_t bytes() const { return closed_bytes_ + journal_bytes_; }
   uint64_t last_block() const { return last_block_; }
-  // Entries stay in memory until they are in closed files, and the disk has fallen far behind.
-  bool is_overloaded() const {
-    return unwritten_.size() + journal_bytes_ > 4 * options_.journal_size;
+  // Entries stay in memory until they are in closed files. This is the share of the room for them
+  // that is taken: at most a quarter while the disk keeps up.
+  double backlog() const {
+    return (unwritten_.size() + journal_bytes_) / (4.0 * options_.journal_size);
   }
+  bool is_overloaded() const { return backlog() > 1; }
 
   std::string draw_name(std::string_view kind);
   Disk& disk() const { return disk_; }

@@ -17,6 +17,9 @@ constexpr size_t kUnconfirmedBytes = 16 << 20;
 // How much log is kept for an archiver that follows, and for one that is out of reach.
 constexpr size_t kKeptForArchiver = 48 << 20;
 constexpr size_t kKeptForAbsentArchiver = 4 << 20;
+// A busy archiver loses its links for some seconds. It would be busier still if each of its busy
+// guests then needed a snapshot. So it counts as following for this long.
+constexpr Duration kLostArchiverAwaited = 15s;
 constexpr Duration kSupplyPeriod = 250ms;
 constexpr Duration kLongArchiveLag = 2s;
 // An archiver whose disk hangs keeps its link.
@@ -129,8 +132,10 @@ void ArchiveFeed::trim() {
   if (!cursor_) return;
   // The last saved entry stays, so that an archiver that starts again has something to start with.
   const Index limit = std::min(cursor_->next_to_play(), sequencer_.commit_index());
+  const RealTime now = loop_.now();
   const auto is_needed = [&](const Follower& follower) {
-    const bool follows = follower.state == Follower::State::kFollowing;
+    const bool follows =
+        follower.state == Follower::State::kFollowing || now < follower.awaited_until;
     return follower.stored < log_.first() &&
            log_.weight() <= (follows ? kKeptForArchiver : kKeptForAbsentArchiver);
   };
@@ -317,11 +322,14 @@ void ArchiveFeed::hold_back_guest() {
 void ArchiveFeed::on_link_lost(const ArchiverAddress& archiver) {
   const auto follower = std::ranges::find(followers_, archiver, &Follower::archiver);
   if (follower == followers_.end()) return;
+  if (follower->state == Follower::State::kFollowing)
+    follower->awaited_until = loop_.now() + kLostArchiverAwaited;
   // It may come back with an empty disk.
   *follower = {.archiver = archiver,
                .reopen_at = loop_.now() + ArchiveLinks::kBatchPeriod,
                .stored = follower->stored,
-               .caught_up_at = follower->caught_up_at};
+               .caught_up_at = follower->caught_up_at,
+               .awaited_until = follower->awaited_until};
 }
 
 // What it tells the operator.

@@ -79,6 +79,7 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
     uint64_t prepared = 0;
     RealTime next_supply;
     RealTime caught_up_at;
+    RealTime awaited_until;  // After its link was lost.
   };
 
   void on_message(const ArchiverAddress& from, Epoch epoch,

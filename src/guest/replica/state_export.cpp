@@ -409,6 +409,9 @@ class ExportReader {
   }
 
   Result<> check_room(size_t weight) const {
+    // An archiver made this state, so no more waits in it than a gateway let in. And the guest must
+    // keep its settings, so a refusal would be for good.
+    if (spec_.archive.value.origin_source) return {};
     const size_t counted = size_t{ReplicaMemory(spec_).total_mib()} << 20;
     if (weight <= std::max(kLeastRoomForTheCore, counted / kCopiesOfTheCore)) return {};
     return fail(

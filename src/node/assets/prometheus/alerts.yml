@@ -192,6 +192,13 @@ groups:
         annotations:
           summary: "An archiver's copy in S3 is {{ $value | humanizeDuration }} behind."
 
+      - alert: TercetArchiverOverloaded
+        expr: max_over_time(tercet_archiver_backlog_ratio[2m]) > 0.4 or rate(tercet_archiver_failed_snapshots_total[2m]) > 0.1
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archiver {{ $labels.node }} cannot keep up with its guests' logs or snapshots."
+
       - alert: TercetArchiverBehind
         expr: count(tercet_guest_archivers_behind > 0) > 0
         for: 10m

@@ -62,6 +62,15 @@ class ArchiveBatches : public Stage {
     return world.scheduler.now() - sent;
   }
 
+  // It confirms nothing, so it is owed all the entries each time that its link opens.
+  Index first_entry_after_losing_the_link() {
+    link_.reset();
+    has_hello_ = false;
+    first_entry_ = 0;
+    EXPECT_TRUE(world.scheduler.run_until([&] { return first_entry_ > 0; }, 2s));
+    return first_entry_;
+  }
+
  private:
   void accept(std::unique_ptr<Link> link) {
     link_ = std::move(link);
@@ -74,8 +83,10 @@ class ArchiveBatches : public Stage {
           decoder.take<archive::ForGuest<archive::FromGateway>>();
       if (std::holds_alternative<archive::OpenFeed>(message))
         link_->send(encode(succession, guest, epoch, archive::ToGateway(archive::StoredLog{})));
-      if (const auto* saved = std::get_if<archive::SavedEntries>(&message))
+      if (const auto* saved = std::get_if<archive::SavedEntries>(&message)) {
         inputs_came_ |= std::ranges::any_of(*saved->packed.unpack(), &protocol::Entry::is_batch);
+        if (first_entry_ == 0) first_entry_ = saved->first;
+      }
     }
   }
 
@@ -85,11 +96,18 @@ class ArchiveBatches : public Stage {
   std::unique_ptr<Link> link_;
   bool has_hello_ = false;
   bool inputs_came_ = false;
+  Index first_entry_ = 0;
 };
 
 TEST_F(ArchiveBatches, WaitForTheirPeriodUnlessTheyHave32KiB) {
   EXPECT_GT(time_to_archive(8 << 10), 200ms);
   EXPECT_LT(time_to_archive(32 << 10), 50ms);
+}
+
+TEST_F(ArchiveBatches, AreKeptForAnArchiverThatHasJustLostItsLink) {
+  const Index first = first_entry_after_losing_the_link();
+  for (int count = 0; count < 10; ++count) time_to_archive(512 << 10);
+  EXPECT_EQ(first_entry_after_losing_the_link(), first);
 }
 
 }  // namespace

@@ -447,6 +447,14 @@ TEST_F(SmallBackups, HoldAllThatAGatewayLetsWait) {
   EXPECT_EQ(refusal_with([](ExportedCore&) {}), "");
 }
 
+TEST_F(SmallBackups, HoldAllThatAPauseCanParkIfAnArchiverMadeThem) {
+  for (int count = 0; count < 40; ++count) original_.park({"/count", Bytes(kMaxBody, 'x')});
+  GuestSpec spec = smallest(later_spec());
+  spec.format = test::tested_format();
+  spec.archive.value.origin_source = ArchiverAddress{"a1", "a1:1"};
+  EXPECT_TRUE(check_fits(*program_named("puppet"), spec, original_.back_up()));
+}
+
 // An open bug, so the promise is expected to fail. This test fails once the bug is gone.
 TEST_F(SmallBackups, OpenBugHoldAllThatAPauseCanPark) {
   for (int count = 0; count < 40; ++count) original_.park({"/count", Bytes(kMaxBody, 'x')});

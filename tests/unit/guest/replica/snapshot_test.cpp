@@ -17,12 +17,21 @@ TEST(Snapshot, CostsWhatChangedAndNotWhatTheGuestHolds) {
     EXPECT_LT(driver.deltas().back().pages.size(), 10);
     return driver.deltas().back().core.size();
   };
-  // Both guests fill the cache model, which also has a bit for each page that was ever touched.
-  constexpr size_t kFullCacheModel = 24 << 10;
-  const size_t large = core_size_holding(10);
-  // The core has the process as it is, and as it was at its savepoint.
-  EXPECT_LT(large, 2 * (2000 + kFullCacheModel));
-  EXPECT_LT(large, core_size_holding(4) + 2 * 1000);
+  // The core has the process as it is, and as it was at its savepoint. Each has its cache model,
+  // which also has a bit for each page that was ever touched.
+  if (usual_spec().format == Format::kThird) {
+    constexpr size_t kFullCacheModel = 10'000;
+    EXPECT_LT(core_size_holding(8), 2 * (2000 + kFullCacheModel));
+    EXPECT_LT(core_size_holding(8), core_size_holding(2) + 2 * 1000);
+    return;
+  }
+  const auto size_beside_the_model = [&](size_t mebibytes) {
+    constexpr size_t kBytesPerPage = 24, kMostPages = 1024;
+    return core_size_holding(mebibytes) -
+           2 * kBytesPerPage * std::min((mebibytes << 20) / kPageSize, kMostPages);
+  };
+  EXPECT_LT(size_beside_the_model(8), 2 * 1200);
+  EXPECT_LT(size_beside_the_model(8), size_beside_the_model(2) + 2 * 300);
 }
 
 TEST(Snapshot, OfAnIdleGuestDoesNotChangeWithTime) {
