@@ -182,7 +182,7 @@ endforeach()
 add_test(NAME sim.zone-lost-with-little-cpu
          COMMAND simulate --story zone-lost-with-little-cpu --seeds 2)
 foreach(story site-lost fork-reviewed original-cut-off restores-race stop-and-restore one-archiver-lost archive-rots
-              archive-rots-before-a-stop)
+              archive-rots-before-a-stop replacement-disturbed)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 50)
 endforeach()
 add_test(NAME sim.busy-archiver COMMAND simulate --story busy-archiver --seeds 6)
@@ -193,15 +193,10 @@ add_test(NAME sim.cold-archived COMMAND simulate --cold --archived --seeds 40)
 foreach(story upgrades new-settings forced restores noisy-neighbour-calls hostile-host site-lost)
   add_test(NAME sim.cold-${story} COMMAND simulate --cold --story ${story} --seeds 20)
 endforeach()
-# Every story is told with cold pages too, but for the long ones and those of open bugs.
-file(STRINGS stories.cpp cold_stories REGEX "Story\\{\"")
-list(TRANSFORM cold_stories REPLACE "^[^\"]*\"([^\"]*)\".*" "\\1")
-list(FILTER cold_stories EXCLUDE REGEX
-     "^key-|heavy|overruns|large-bodies|little-cpu|^flood$|outputs-behind-a-result|loses-two")
+# That list has every story but the long ones and those of open bugs.
 add_test(NAME sim.cold-stories
-         COMMAND sh -c [[for story do echo "$story" && "$0" --cold --story "$story" --first 1 --seeds 2 || exit
-                         done]]
-                 $<TARGET_FILE:simulate> ${cold_stories})
+         COMMAND xargs --verbose --max-args=1 --arg-file=${CMAKE_CURRENT_SOURCE_DIR}/cold_stories.txt
+                 $<TARGET_FILE:simulate> --cold --first 1 --seeds 2 --story)
 foreach(story cold-pages-rot-in-turn cold-pages-rot-everywhere)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 30)
 endforeach()

@@ -121,9 +121,9 @@ class ArchiveStory {
   }
 
   // With no fault under way but one of archivers or of the gateway, so nothing may be lost.
-  void stop_and_continue() {
+  void stop_and_continue(uint64_t percent_replaced = 30) {
     const GuestId original = guest();
-    const bool replaces = run.random.percent(30);
+    const bool replaces = run.random.percent(percent_replaced);
     is_restored_ = false;
     for (int tries = 0; tries < 400 && !is_restored_; ++tries) {
       with_leader([=, this](controller::Controller& leader) {
@@ -402,11 +402,45 @@ uint64_t one_archiver_is_lost(uint64_t seed, bool tracing) {
   return fingerprint;
 }
 
+uint64_t replacement_is_disturbed(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_archived_setup(seed);
+  setup.fleet.controllers = 3;
+  setup.spec.archive.value.holds_replies = false;
+  ArchiveStory story(seed, tracing, setup);
+  Simulation& run = story.run;
+  run.fleet.stop_recording();
+  story.shoppers.order(200, 10s);
+  run.pass(1s);
+
+  const std::string own = run.census.find(story.guest())->assignment.gateway.value;
+  const Duration replay = run.random.spread(50ms, 3s);
+  for (Machine* archiver : story.archivers) {
+    archiver->node->process.loop.pace.bulk = replay;
+    for (const Machine* gateway : run.fleet.with_role(Role::kGateway)) {
+      if (gateway->name != own) story.later.cut(archiver->name, gateway->name, 8s);
+    }
+  }
+  const bool loses_leader = run.random.percent(40);
+  run.world.scheduler.after(run.random.between(0ns, 2 * replay), [&] {
+    story.later.kill(run.fleet.named(own), 10s);
+    if (loses_leader && run.fleet.leader()) story.later.kill(*run.fleet.leader(), 2s);
+  });
+  run.world.scheduler.after(8s, [&] {
+    for (Machine* archiver : story.archivers) archiver->node->process.loop.pace = setup.fleet.pace;
+  });
+  const GuestId original = story.guest();
+  story.stop_and_continue(/*percent_replaced=*/100);
+  // The leader that was to answer has died.
+  if (!story.is_restored() && story.guest() != original) story.stop_and_continue(100);
+  run.pass(10s);
+  return story.finish();
+}
+
 uint64_t busy_archiver_catches_up(uint64_t seed, bool tracing) {
   Simulation::Setup setup;
   setup.fleet.archivers = 1;
   const bool is_feed_late = seed % 2 == 0;
-  if (!is_feed_late) setup.fleet.gateway.checkpoint_ages = {20ms, 0ms};
+  setup.fleet.gateway.checkpoint_ages = {is_feed_late ? 200ms : 20ms, 0ms};
   Simulation run(seed, tracing, setup);
   Nemesis nemesis(run);
   Machine& archiver = *run.fleet.with_role(Role::kArchiver).front();

@@ -701,6 +701,7 @@ constexpr std::array kStories = {
     Story{"stop-and-restore", 0, stops_lose_nothing},
     Story{"one-archiver-lost", 0, one_archiver_is_lost},
     Story{"archive-rots", 0, archive_rots},
+    Story{"replacement-disturbed", 0, replacement_is_disturbed},
     Story{"busy-archiver", 0, busy_archiver_catches_up},
     Story{"archive-rots-before-a-stop", 0, archive_rots_before_a_stop},
     Story{"many-tenants", 0, many_tenants},

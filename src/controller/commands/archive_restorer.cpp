@@ -1,5 +1,6 @@
 #include "controller/commands/archive_restorer.h"
 
+#include "common/base/check.h"
 #include "common/base/format_rules.h"
 
 namespace tercet::controller {
@@ -81,6 +82,7 @@ void ArchiveRestorer::choose_succession(
   for (const auto& [name, set] : archivers_.sets()) {
     if (std::ranges::count(set.members, holder) == 0) continue;
     job.set = name;
+    job.members = set.members;
     job.set_size = std::max(set.size, set.members.size());
     for (const auto& [archiver, summaries] : answers) {
       if (std::ranges::count(set.members, archiver) == 0) continue;
@@ -102,20 +104,10 @@ void ArchiveRestorer::choose_succession(
                               order.name));
   }
   const Guest* listed = state_.find(order.name);
-  if (!listed || order.force) return seal(job, answered);
-  job.catching_up = std::make_unique<ArchiveWait>(
-      context_, state_, listed->id(), std::nullopt, [this, &job, answered](ArchiveWait::End end) {
-        if (end != ArchiveWait::End::kBehind) return seal(job, answered);
-        if (const std::string damage = job.catching_up->damage(); !damage.empty()) {
-          return finish(job, refuse(Refusal::Kind::kUndone,
-                                    "the archive's copy of {} is damaged ({}). That is fetched "
-                                    "again while the guest serves: try again",
-                                    job.order.name, damage));
-        }
-        finish(job,
-               refuse(Refusal::Kind::kNotYet,
-                      "the archive has yet to fetch the state of {}: try again", job.order.name));
-      });
+  if (listed && succession_of(listed->record.spec) == job.replay.succession)
+    return stop_original(job);
+  job.members = answered;
+  seal(job);
 }
 
 Outcome<> ArchiveRestorer::check_witnesses(const Job& job, size_t count) const {
@@ -127,24 +119,54 @@ Outcome<> ArchiveRestorer::check_witnesses(const Job& job, size_t count) const {
                 count, job.set_size, job.order.name, archive_quorum(job.set_size));
 }
 
-void ArchiveRestorer::seal(Job& job, const std::vector<ArchiverAddress>& archivers) {
-  job.poll = ArchiverPoll::ask(
-      context_.loop, context_.network, archivers,
-      archive::AskSeal{job.replay.succession, job.generation}, kArchiverAnswerPatience,
-      [this, &job](const auto& answers) {
-        Witnesses witnesses, copies;
-        for (const auto& [archiver, granted] : answers) {
-          if (!granted || !granted->replayable) continue;
-          (granted->is_copy ? copies : witnesses).emplace_back(archiver, *granted->replayable);
-        }
-        job.has_quorum = witnesses.size() >= archive_quorum(job.set_size);
-        if (!job.has_quorum && job.order.force)
-          witnesses.insert(witnesses.end(), copies.begin(), copies.end());
-        choose_replayers(job, std::move(witnesses));
-      });
+void ArchiveRestorer::stop_original(Job& job) {
+  const auto on_stopped = [this, &job](const Outcome<>& stopped) {
+    job.decide_removal = nullptr;
+    stopped ? seal(job) : finish(job, tl::unexpected(stopped.error()));
+  };
+  const auto on_fenced = [this, &job](Done<> decide) {
+    job.decide_removal = std::move(decide);
+    replay_original(job);
+  };
+  const ArchiveRestore order = job.order;  // The job may end in the call.
+  commands_.stop(order.name, std::nullopt, job.lifetime.guard(on_stopped), order.by, order.force,
+                 job.lifetime.guard(on_fenced));
 }
 
-void ArchiveRestorer::choose_replayers(Job& job, Witnesses witnesses) {
+void ArchiveRestorer::replay_original(Job& job) {
+  job.poll = ArchiverPoll::ask(context_.loop, context_.network, job.members,
+                               archive::AskSuccessions{job.order.name}, kArchiverAnswerPatience,
+                               [this, &job](const auto& answers) {
+                                 Summaries summaries;
+                                 job.members.clear();
+                                 for (const auto& [archiver, all] : answers) {
+                                   job.members.push_back(archiver);
+                                   for (const archive::SuccessionSummary& each : all) {
+                                     if (each.succession != job.replay.succession) continue;
+                                     job.generation = std::max(job.generation, each.generation + 1);
+                                     summaries.emplace_back(archiver, each);
+                                   }
+                                 }
+                                 choose_replayers(job, summaries);
+                               });
+}
+
+void ArchiveRestorer::seal(Job& job) {
+  job.poll = ArchiverPoll::ask(
+      context_.loop, context_.network, job.members,
+      archive::AskSeal{job.replay.succession, job.generation}, kArchiverAnswerPatience,
+      [this, &job](const Summaries& granted) { choose_replayers(job, granted); });
+}
+
+void ArchiveRestorer::choose_replayers(Job& job, const Summaries& summaries) {
+  Witnesses witnesses, from_s3;
+  for (const auto& [archiver, summary] : summaries) {
+    if (!summary || !summary->replayable) continue;
+    (summary->is_copy ? from_s3 : witnesses).emplace_back(archiver, *summary->replayable);
+  }
+  job.has_quorum = witnesses.size() >= archive_quorum(job.set_size);
+  if (!job.has_quorum && job.order.force)
+    witnesses.insert(witnesses.end(), from_s3.begin(), from_s3.end());
   if (const Outcome<> enough = check_witnesses(job, witnesses.size()); !enough)
     return finish(job, tl::unexpected(enough.error()));
   // Among equals, each guest prefers another, so that a whole site's replays are spread.
@@ -156,6 +178,8 @@ void ArchiveRestorer::choose_replayers(Job& job, Witnesses witnesses) {
   const size_t quorum = archive_quorum(job.set_size);
   const size_t copies = quorum > absent ? quorum - absent : 1;
   job.replay.at_least = witnesses.at(copies - 1).second;
+  if (job.replayed && job.replayed->at_least >= job.replay.at_least) return deploy(job);
+  job.replayers.clear();
   for (const auto& [archiver, point] : witnesses) {
     if (job.order.until || point >= job.replay.at_least)
       job.replayers.insert(job.replayers.begin(), archiver);
@@ -174,20 +198,25 @@ void ArchiveRestorer::replay(Job& job) {
       context_.loop, context_.network, {archiver}, job.replay, kReplayPatience,
       [this, &job, archiver](const auto& answers) {
         const std::string failure = answers.empty() ? "no answer" : answers[0].second.failure;
-        if (failure.empty()) return deploy(job, archiver, answers[0].second.spec);
+        if (failure.empty()) {
+          job.replayed = {archiver, answers[0].second.spec, job.replay.at_least};
+          return job.decide_removal ? std::exchange(job.decide_removal, nullptr)({}) : deploy(job);
+        }
         context_.log(fmt::format("{} cannot replay {}: {}", archiver.id, job.order.name, failure));
         job.failures += fmt::format(". {}: {}", archiver.id, failure);
         replay(job);
       });
 }
 
-void ArchiveRestorer::deploy(Job& job, const ArchiverAddress& source, const GuestSpec& spec) {
+void ArchiveRestorer::deploy(Job& job) {
+  TERCET_CHECK(job.replayed && !job.decide_removal);
+  const GuestSpec& spec = job.replayed->spec;
   Deployment deployment{.spec = spec, .by = job.order.by};
   ArchiveSettings& settings = deployment.spec.archive.value;
   settings.succession = job.replay.succession;
   settings.generation = job.generation;
   settings.set = job.set;
-  settings.origin_source = source;
+  settings.origin_source = job.replayed->source;
   settings.restored_as =
       job.order.until || !job.has_quorum ? RestoredAs::kFork : RestoredAs::kContinuation;
   if (settings.restored_as == RestoredAs::kFork && !spec.allowed_calls.empty()) {
@@ -197,24 +226,20 @@ void ArchiveRestorer::deploy(Job& job, const ArchiverAddress& source, const Gues
 
   const auto done =
       job.lifetime.guard(std::bind_front(&ArchiveRestorer::finish, this, std::ref(job)));
-  const Guest* original = state_.find(job.order.name);
-  if (!original || succession_of(original->record.spec) != job.replay.succession)
-    return commands_.deploy(std::move(deployment), done);
-  commands_.stop(job.order.name, std::nullopt,
-                 job.lifetime.guard([this, &job, deployment, done](const Outcome<>& stopped) {
-                   stopped ? commands_.deploy(deployment, done)
-                           : finish(job, tl::unexpected(stopped.error()));
-                 }),
-                 job.order.by, /*is_forced=*/true);
+  commands_.deploy(std::move(deployment), done);
 }
 
 void ArchiveRestorer::finish(Job& job, Outcome<GuestStatus> outcome) {
   const Done<GuestStatus> done = std::move(job.done);
+  const Done<> decide_removal = std::move(job.decide_removal);
   jobs_.erase(std::string(job.order.name));
+  if (decide_removal) decide_removal(tl::unexpected(outcome.error()));
   done(std::move(outcome));
 }
 
 void ArchiveRestorer::cancel_all(const Refusal& why) {
+  // The next leader gives a fenced original its gateway back.
+  for (auto& [name, job] : jobs_) job.decide_removal = nullptr;
   while (!jobs_.empty()) finish(jobs_.begin()->second, tl::unexpected(why));
 }
 

@@ -29,12 +29,14 @@ tl::unexpected<Refusal> archive_is_damaged(const std::string& name, const std::s
 
 }  // namespace
 
-void Stopper::start(const Guest& guest, Done<> done, const Actor& by, bool is_forced) {
+void Stopper::start(const Guest& guest, Done<> done, const Actor& by, bool is_forced,
+                    BeforeRemoval before_removal) {
   if (guest.is_being_stopped || catching_up_.contains(guest.id()))
     return done(is_being_stopped(guest.name()));
   // No gateway takes an input before etcd says that the guest has started.
   if (guest.assignment().fresh) return finish(guest, std::move(done), by);
-  Order order{std::move(done), by, !is_forced && ArchiveWait::is_needed(guest)};
+  Order order{std::move(done), by, !is_forced && ArchiveWait::is_needed(guest),
+              std::move(before_removal)};
   // A large ledger serves on while its archivers reread it.
   const bool may_take_long =
       most_cold_pages_of(guest.record.spec) > 0 || ArchiveWait::seems_behind(guest);
@@ -90,7 +92,7 @@ void Stopper::tick() {
   for (auto next = stops_.begin(); next != stops_.end();) {
     const auto at = next++;
     const Guest& guest = *parts_.state.find(at->first);
-    if (!at->second.fence || at->second.order.archive) continue;
+    if (!at->second.fence || at->second.order.archive || at->second.awaits_decision) continue;
     note_seats(guest, at->second);
     if (is_fenced(guest, at->second)) {
       on_fenced(guest, at->second);
@@ -104,10 +106,7 @@ void Stopper::tick() {
 
 void Stopper::on_fenced(const Guest& guest, Stop& stop) {
   const auto conclude = [this, id = guest.id()](ArchiveWait::End end) {
-    if (end != ArchiveWait::End::kBehind) {
-      Order order = std::move(stops_.extract(id).mapped().order);
-      return finish(*parts_.state.find(id), std::move(order.done), order.by);
-    }
+    if (end != ArchiveWait::End::kBehind) return on_archived(id);
     TERCET_PROBE("controller: put off a stop for the archive");
     Order order = lift_fence(id);
     if (order.fences < kMostFences) return let_archive_catch_up(id, std::move(order));
@@ -116,6 +115,19 @@ void Stopper::on_fenced(const Guest& guest, Stop& stop) {
   if (!stop.order.awaits_archive) return conclude(ArchiveWait::End::kNoLog);
   stop.order.archive =
       std::make_unique<ArchiveWait>(context_, parts_.state, guest.id(), stop.epoch, conclude);
+}
+
+void Stopper::on_archived(GuestId id) {
+  Stop& stop = stops_.at(id);
+  const auto decide = [this, id, epoch = stop.epoch](const Outcome<>& decision) {
+    if (!stops_.contains(id) || stops_.at(id).epoch != epoch) return;  // It has been withdrawn.
+    if (!decision) return withdraw(id, decision.error());
+    Order order = std::move(stops_.extract(id).mapped().order);
+    finish(*parts_.state.find(id), std::move(order.done), order.by);
+  };
+  stop.awaits_decision = true;
+  const BeforeRemoval ask = std::exchange(stop.order.before_removal, nullptr);
+  ask ? ask(lifetime_.guard(decide)) : decide({});
 }
 
 // A link that has closed proves nothing: either end closes one that has long been silent.

@@ -39,10 +39,15 @@ class Stopper {
     ActionLog& actions;
   };
 
+  // Called when the guest is fenced and archived. It is then deleted if `decide` is given no
+  // refusal, and otherwise serves on. It is skipped for a guest that has not started.
+  using BeforeRemoval = std::function<void(Done<> decide)>;
+
   Stopper(const cluster::Context& context, const Parts& parts) : context_(context), parts_(parts) {}
 
   // Done once etcd no longer lists the guest. If it `is_forced`, it does not wait for the archive.
-  void start(const Guest& guest, Done<> done, const Actor& by, bool is_forced);
+  void start(const Guest& guest, Done<> done, const Actor& by, bool is_forced,
+             BeforeRemoval before_removal);
   // With no fence, so only for a guest that can confirm nothing.
   void remove(const Guest& guest);
   void tick();
@@ -56,6 +61,7 @@ class Stopper {
     Done<> done;
     Actor by;
     bool awaits_archive = false;
+    BeforeRemoval before_removal;
     unsigned fences = 0;
     std::unique_ptr<ArchiveWait> archive;
   };
@@ -70,10 +76,12 @@ class Stopper {
     std::optional<RealTime> seats_refuse_at;  // Once enough of them have heard.
     // A node may still give a revision of an etcd that has been replaced by an older copy.
     std::map<std::pair<Role, std::string>, Store::Revision> followed_before;
+    bool awaits_decision = false;
   };
 
   void fence(const Guest& guest, Order order);
   void on_fenced(const Guest& guest, Stop& stop);
+  void on_archived(GuestId id);
   void let_archive_catch_up(GuestId id, Order order);
   Order lift_fence(GuestId id);
   // Those of `ids` that are registered, and have not followed etcd past the fence.
