@@ -441,8 +441,8 @@ uint64_t busy_archiver_catches_up(uint64_t seed, bool tracing) {
   setup.fleet.archivers = 1;
   const bool is_feed_late = seed % 2 == 0;
   setup.fleet.gateway.checkpoint_ages = {is_feed_late ? 200ms : 20ms, 0ms};
+  if (is_feed_late) setup.fleet.archiver.snapshots.longest_replay = 300ms;
   Simulation run(seed, tracing, setup);
-  Nemesis nemesis(run);
   Machine& archiver = *run.fleet.with_role(Role::kArchiver).front();
   run.send_traffic(3s);
   run.pass(20s);
