@@ -3,6 +3,7 @@
 // It checks every reply, charge and webhook. It needs `make` and `make language-guests`. See docs/acquirer.md.
 //
 //   benchmarks/acquirer/run.mjs [--language go|ts] [--upgrade-to go|ts] [--rate 200] [--stage-seconds 5] [--patience 60] [--busy-machine]
+//                               [--machine-code]
 import { execFile, execFileSync } from "node:child_process";
 import { generateKeyPairSync, randomBytes } from "node:crypto";
 import fs from "node:fs";
@@ -22,6 +23,8 @@ import { chargeOf, DAILY_LIMIT, flawOf, hasEnded, isDeferred, newPayment } from 
  * @typedef {import("./payments.mjs").Reply} Reply
  */
 
+const COMPILING_MS = 3000; // Hosts interpret a new module until they have compiled it.
+
 const root = fileURLToPath(new URL("../../", import.meta.url));
 const build = path.resolve(process.env.TERCET_BUILD ?? `${root}build`);
 const { values: options } = parseArgs({
@@ -31,6 +34,7 @@ const { values: options } = parseArgs({
     rate: { type: "string", default: "200" },
     "stage-seconds": { type: "string", default: "5" },
     "busy-machine": { type: "boolean" }, // A refusal in the upgrade is then excused if a slip says that nodes were starved.
+    "machine-code": { type: "boolean" },
     up: { type: "string", multiple: true, default: [] }, // Further flags for the cluster,
     deploy: { type: "string", multiple: true, default: [] }, // and for the acquirer, as in --deploy=--mips=1664.
     patience: { type: "string", default: "60" }, // In seconds. Only a failing run waits so long.
@@ -52,6 +56,7 @@ const failures = [];
 const tercet = async (/** @type {string[]} */ ...words) => (await promisify(execFile)(`${build}/tercet`, words, { maxBuffer: Infinity })).stdout;
 const report = async (/** @type {string[]} */ ...words) => JSON.parse(await tercet(...words, "--json"));
 const wasm = (/** @type {string} */ name) => `${build}/languages/${name}.wasm`;
+const engine = options["machine-code"] ? ["--machine-code"] : []; // An upgrade keeps it, and takes no such flag.
 const release = (/** @type {string} */ language) => ["acquirer", wasm(`acquirer-${language}`), `--manifest=${language}.toml`, ...options.deploy];
 const pidOf = (/** @type {string} */ node) => JSON.parse(fs.readFileSync(`cluster/run/${node}.json`, "utf8")).pid;
 const acquirer = async () => (await report("status")).guests.find((/** @type {any} */ { name }) => name === "acquirer");
@@ -99,7 +104,8 @@ async function deploy() {
   }
   await tercet("deploy", "fraud", wasm("fraud-rust"), "--restart-on-crash", `--env=DAILY_LIMIT=${DAILY_LIMIT}`);
   await tercet("caller-token", "fraud", "--close");
-  await tercet("deploy", ...release(options.language));
+  await tercet("deploy", ...release(options.language), ...engine);
+  if (options["machine-code"]) await sleep(COMPILING_MS);
 }
 
 /** Status 0 means that the connection failed. @type {(gateway: string, payment: Payment) => Promise<Reply>} */
@@ -180,7 +186,7 @@ function summary(some) {
 }
 
 async function measure() {
-  const cluster = await report("up", "--dir=cluster", "--detach", "--port=0", "--hosts=7", "--gateways=2", ...options.up);
+  const cluster = await report("up", "--dir=cluster", "--detach", "--port=0", "--hosts=7", "--gateways=2", ...engine, ...options.up);
   await deploy();
   const { gateway } = await acquirer();
   for (const { id, url } of cluster.gateways) gateways[id === gateway ? 0 : 1] = url;

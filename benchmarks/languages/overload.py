@@ -10,14 +10,14 @@ import argparse
 import contextlib
 import sys
 
-from run import LEDGERS, NODES_BUILD, OTHERS, Cluster, offer
+from run import LEDGERS, NODES_BUILD, OTHERS, OVERLOAD, Cluster, offer
 
 
 def measure(cluster: Cluster, name: str, seconds: int) -> bool:
     ledger = (LEDGERS | OTHERS)[name]
     cluster.run("deploy", "ledger", NODES_BUILD / f"{ledger.module}.wasm", *ledger.flags, "--rate-limit=100000")
     # With no work of its own, the ledger in C would fill its gateway first.
-    flags = ["--overload", "--duplicates=0", "--async=0", "--connections=4000", *(["--work=100000"] if name == "c" else [])]
+    flags = [*OVERLOAD, *(["--work=100000"] if name == "c" else [])]
     offer(cluster, 300, 3, "--warmup=0s", *flags)
     usage = cluster.report("usage", "ledger")
     second = usage["seconds"][-2]

@@ -155,9 +155,10 @@ bool AdmissionBudget::grows_slowly() const {
   return by_hosts_ && by_hosts_->period == kSlowPeriodOfHosts;
 }
 
+// It skips the flat start of the curve.
 void AdmissionBudget::let_grow(Duration period, VirtualTime now) {
   TERCET_CHECK(period < kSlowPeriodOfHosts);
-  by_hosts_ = {by_hosts_.value().rate_at(now), now, period};
+  by_hosts_ = {by_hosts_.value().rate_at(now), now - period * 3 / 4, period};
 }
 
 // A strict budget admits little of bursts on average, but each at its full rate.
