@@ -185,8 +185,7 @@ bool AdmissionBudget::has_load_risen(VirtualTime now) const {
 
 bool AdmissionBudget::sees_a_surge(VirtualTime now) const {
   const uint64_t recent = admitted_ - admitted_before(now - 2 * kShortestWindow);
-  return recent >= kSmallestSurge && 2 * recent > admitted_ - admitted_before(now - kHistory) &&
-         batches_.back().at >= now;
+  return recent >= kSmallestSurge && has_load_risen(now) && batches_.back().at >= now;
 }
 
 uint64_t AdmissionBudget::admitted_before(VirtualTime anchor) const {

@@ -59,7 +59,7 @@ class AdmissionBudget {
   double carried(Duration queued_for, VirtualTime now) const;
   // Whether the last half second admitted requests much faster than the last few seconds did.
   bool has_load_risen(VirtualTime now) const;
-  // Whether most of what the last few seconds admitted came in the last half second.
+  // And whether those were many, and are still coming.
   bool sees_a_surge(VirtualTime now) const;
   // Whether the bucket holds more than a strict one may, so that the hosts rightly have a queue.
   bool holds_a_burst(VirtualTime now) const;
