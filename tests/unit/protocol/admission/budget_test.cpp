@@ -74,10 +74,21 @@ TEST_F(Budget, IsStrictWithBurstsOnlyWhileMoreIsOfferedThanItsRate) {
   budget.cut(200, 128ms, now);
   now += 496ms;
   EXPECT_EQ(admitted_of(300), 21);
-  now += 496ms;
-  EXPECT_EQ(admitted_of(50), 21);
+  for (int count = 0; count < 2; ++count) {
+    now += 496ms;
+    EXPECT_EQ(admitted_of(50), 21);
+  }
   now += 496ms;
   EXPECT_EQ(admitted_of(50), 50);
+}
+
+TEST_F(Budget, StaysStrictThroughALullInAFloodButNotUntilItsRetryAfter) {
+  budget.cut(200, 128ms, now);
+  refused_in(1s, 8);
+  now += 800ms;
+  EXPECT_EQ(admitted_of(300), 21);
+  now += 1s;
+  EXPECT_EQ(admitted_of(150), 150);
 }
 
 TEST_F(Budget, AfterItsOwnQueueAGuestIsGivenWhatItGotThrough) {
