@@ -85,7 +85,7 @@ bool Admission::has_had_a_queue(VirtualTime now) const {
 bool Admission::is_any_seat_overloaded(VirtualTime now) const {
   const auto is_measured = [&](const SeatLoad& seat) { return seat.is_measured(now); };
   return std::ranges::any_of(seats_, is_measured) && voting_.seats.count() >= kSeats &&
-         !(budget_.grows_slowly() && budget_.holds_a_burst(now)) &&
+         !(budget_.grows_slowly() && budget_.burst_left(now)) &&
          count_able(budget_.load(now), now) < voting_.count(voting_.seats);
 }
 

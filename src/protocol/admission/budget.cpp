@@ -100,8 +100,10 @@ bool AdmissionBudget::is_strict(VirtualTime now) const {
   return is_strict_ && passed < kMostOffered && rate_ * to_seconds(passed) < offered_;
 }
 
-bool AdmissionBudget::holds_a_burst(VirtualTime now) const {
-  return level_ - rate_ * to_seconds(std::max(0ns, now - drained_at_)) > strict_depth();
+std::optional<Duration> AdmissionBudget::burst_left(VirtualTime now) const {
+  const double level = level_ - rate_ * to_seconds(std::max(0ns, now - drained_at_));
+  if (level <= strict_depth()) return std::nullopt;
+  return std::chrono::duration_cast<Duration>(level / rate_ * 1s);
 }
 
 double AdmissionBudget::strict_depth() const {

@@ -61,8 +61,9 @@ class AdmissionBudget {
   bool has_load_risen(VirtualTime now) const;
   // And whether those were many, and are still coming.
   bool sees_a_surge(VirtualTime now) const;
-  // Whether the bucket holds more than a strict one may, so that the hosts rightly have a queue.
-  bool holds_a_burst(VirtualTime now) const;
+  // How long the bucket takes to empty, if it holds more than a strict one may. The hosts then
+  // rightly have a queue.
+  std::optional<Duration> burst_left(VirtualTime now) const;
   bool is_strict(VirtualTime now) const;
   VirtualTime refused_at() const { return refused_at_; }
   // Running totals, by the anchors of the requests' batches. They reach back for a few seconds.

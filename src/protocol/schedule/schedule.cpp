@@ -351,21 +351,25 @@ void Schedule::notice_overload(const Hosts&, VirtualTime now) {
   budget_.count(SlipKind::kOverload, now, /*is_excused=*/only_grows);
   budget_.note_size(SlipKind::kOverload, now, change->size);
   if (only_grows) return;
-  set_allowance(now);
+  const Duration allowance = set_allowance(now);
   if (!is_overloaded()) return leak_meter_.waive_wait();
   TERCET_PROBE("schedule: cut the admitted rate");
   outputs_.let_go_by(change->queue_gone_at);
-  if (late_by <= Admission::kAllowance) return;
-  const Duration drain = change->queue_gone_at - now + stride(timing_);
-  outputs_.make_room({rung_within(timing_, drain), now + drain});
+  if (late_by > allowance) make_room_for_queue(change->queue_gone_at - now, now);
+}
+
+void Schedule::make_room_for_queue(Duration length, VirtualTime now) {
+  const Duration room = round_up(now + length, timing_.tick) - now + stride(timing_);
+  outputs_.make_room({rung_within(timing_, room), now + room});
 }
 
 // The meter's first waits are far too short to stop the charges of full hosts.
-void Schedule::set_allowance(VirtualTime now) {
+Duration Schedule::set_allowance(VirtualTime now) {
   const Duration allowance = (leak_meter_.owes_much(now) ? 2 : 1) * Admission::kAllowance;
   admission_.set_allowance(
       std::clamp(wait_on(timing_, leak_meter_.rung(now)), allowance, 2 * allowance));
   outputs_.set_floor({rung_within(timing_, allowance), is_overloaded() ? kNever : now});
+  return allowance;
 }
 
 // A queue that grows meets each rung in turn, and the meter may charge for every one. So a guest
@@ -505,7 +509,14 @@ std::optional<VirtualTime> Schedule::next_release(VirtualTime now, VirtualTime o
 // What the guest is given.
 
 std::optional<Congestion> Schedule::refusal(VirtualTime now) {
-  return refusal_of(congestion(), admission_.budget(), now);
+  const auto refused = refusal_of(congestion(), admission_.budget(), now);
+  // Full hosts are sure to be late with a burst, and the meter would charge for each rung.
+  if (!refused && is_overloaded() && admission_.budget().sees_a_surge(now)) [[unlikely]] {
+    if (const auto burst = admission_.budget().burst_left(now)) {
+      make_room_for_queue(*burst * 3 / 2, now);
+    }
+  }
+  return refused;
 }
 
 std::optional<Congestion> Schedule::congestion() const {

@@ -199,7 +199,8 @@ class Schedule {
   void end_congestion(VirtualTime now);
   void notice_overload(const Hosts& hosts, VirtualTime now);
   bool may_ask_about_load(VirtualTime now) const;
-  void set_allowance(VirtualTime now);
+  Duration set_allowance(VirtualTime now);
+  void make_room_for_queue(Duration length, VirtualTime now);
   void on_late_step_ended(VirtualTime now);
   void notice_deadline(const Hosts& hosts, VirtualTime now);
   VirtualTime judge(VirtualTime anchor, std::invocable auto judging);

@@ -52,7 +52,8 @@ class MeteredOverload : public testing::TestWithParam<int>, private Schedule::Se
     }
     std::ranges::sort(latencies);
     return {latencies.size() / (kEachTick * (span / kTick)),
-            latencies.at(latencies.size() * 99 / 100), refused};
+            latencies.empty() ? Duration::max() : latencies.at(latencies.size() * 99 / 100),
+            refused};
   }
   void owe(int bits) { schedule_.inherit_leak_debt(time_to_pay_off(bits), now_); }
   void speed_hosts_up(double times) { speed_of_all_ = times; }
@@ -104,6 +105,16 @@ TEST_P(MeteredOverload, LeavesNoWaitBehindHoweverLongItLasted) {
   run(10s, 1);
   EXPECT_LT(bits_owed(), kDebtBands.back().bits);
   EXPECT_EQ(run(3s, 1).p99, 0ms);
+}
+
+TEST_P(MeteredOverload, ABurstThatACutGuestIsAllowedCostsNothing) {
+  run(3s, 1);
+  run(30s, 9);
+  run(1s, 0);
+  const int64_t before = bits_owed();
+  ASSERT_LT(run(40ms, 100).refused, 350);
+  run(2s, 0);
+  EXPECT_LE(bits_owed(), before);
 }
 
 // Promise 4: the bound is never kept by refusing.
