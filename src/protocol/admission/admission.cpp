@@ -15,11 +15,12 @@ constexpr Duration kCalmToLift = 3s;
 constexpr double kLeastShareOfCarried = 0.85;
 constexpr Duration kCutFailsWithin = 1s;
 // Each question may be charged, and a wrong yes brings a cut. So they back off, up to the time in
-// which a guest usually pays off a slip, and after one yes they ask for much room.
+// which a guest usually pays off a slip, and after any seat's yes they ask for more room.
 constexpr Duration kFirstRoomQuestion = 1s;
 constexpr Duration kLatestRoomQuestion = 20s;
-constexpr double kQueuedShareWithRoom = 0.25;
-constexpr double kQueuedShareWithMuchRoom = 0.02;
+constexpr double kFirstQueuedShareWithRoom = 0.25;
+constexpr double kLeastQueuedShareWithRoom = 0.001;
+constexpr double kRoomTightening = 4;
 constexpr double kDeepCut = 0.7;
 constexpr Duration kPeriodWithRoom = 2s;
 // With no questions, an overshoot shows only after 2 s. This period bounds it to about twice the
@@ -123,14 +124,16 @@ std::optional<Admission::Change> Admission::look(const Meter& meter, Duration la
 }
 
 bool Admission::has_room(const Meter& meter, VirtualTime now) {
-  const double most = has_found_room_ ? kQueuedShareWithMuchRoom : kQueuedShareWithRoom;
-  const size_t seats =
-      voting_.count(slots_where([&](Slot slot) { return seats_[slot].queued_share() < most; }));
+  const size_t seats = voting_.count(slots_where(
+      [&](Slot slot) { return seats_[slot].queued_share() < queued_share_with_room_; }));
   meter(seats);
   between_room_questions_ =
       std::min((seats >= kQuorum ? 4 : 2) * between_room_questions_, kLatestRoomQuestion);
   next_room_question_ = now + between_room_questions_;
-  has_found_room_ |= seats >= kQuorum;
+  if (seats > 0) {
+    queued_share_with_room_ =
+        std::max(queued_share_with_room_ / kRoomTightening, kLeastQueuedShareWithRoom);
+  }
   return seats >= kQuorum;
 }
 
@@ -156,7 +159,7 @@ void Admission::limit_to(double rate, Duration queued_for, VirtualTime now) {
   if (!is_cut() || rate < kDeepCut * highest_rate_) {
     between_room_questions_ = kFirstRoomQuestion;
     highest_rate_ = rate;
-    has_found_room_ = false;
+    queued_share_with_room_ = kFirstQueuedShareWithRoom;
   }
   highest_rate_ = std::max(highest_rate_, rate);
   queue_gone_at_ = budget_.cut(rate, queued_for, now);

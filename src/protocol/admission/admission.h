@@ -90,7 +90,7 @@ class Admission {
   Duration allowance_ = kAllowance;
   VirtualTime queue_gone_at_ = VirtualTime(-1h);  // Of the last cut.
   double highest_rate_ = 0;                       // Of any cut since the last deep one.
-  bool has_found_room_ = false;                   // Since then.
+  double queued_share_with_room_ = 0;
   VirtualTime next_room_question_;
   Duration between_room_questions_{};
 };
