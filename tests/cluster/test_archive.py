@@ -178,6 +178,18 @@ class Stops(ShopTest):
             cluster.run("restore", "ledger", source)
         self.assertEqual(self.pay(), next(paid))
 
+    def test_no_stop_deletes_a_guest_whose_archiver_is_down_though_its_gateway_is_lost(self):
+        cluster = self.start(hosts=3, gateways=1, archivers=1)
+        cluster.deploy("ledger")
+        self.await_archived()
+        cluster.kill("a1")
+        self.assertEqual(self.pay(), 1)
+        cluster.kill("g1")
+        wait_until("that is noticed", lambda: cluster.guest("ledger")["state"] != "serving")
+        self.assertRefused(cluster.run("stop", "ledger", "--yes", check=False), "--force")
+        cluster.up()
+        self.assertEqual(self.pay(), 2)
+
     def test_a_stop_waits_for_what_was_confirmed_while_the_archiver_was_down(self):
         cluster = self.start(hosts=6, archivers=1)
         cluster.deploy("ledger")

@@ -402,6 +402,25 @@ uint64_t one_archiver_is_lost(uint64_t seed, bool tracing) {
   return fingerprint;
 }
 
+uint64_t stop_meets_a_new_gateway(uint64_t seed, bool tracing) {
+  ArchiveStory story(seed, tracing, draw_archived_setup(seed));
+  Simulation& run = story.run;
+  run.fleet.stop_recording();
+  story.shoppers.order(60, 3s);
+  run.pass(1s);
+  // So the archivers answer the leader, and have sound copies that are old.
+  for (const Machine* archiver : story.archivers) {
+    for (const Machine* gateway : run.fleet.with_role(Role::kGateway))
+      story.later.cut(gateway->name, archiver->name, 15s);
+  }
+  run.pass(run.random.between(1s, 3s));
+  run.world.scheduler.after(run.random.between(100ms, 5s), [&] {
+    for (Machine* gateway : run.fleet.with_role(Role::kGateway)) story.later.kill(*gateway, 4s);
+  });
+  story.stop_and_continue();
+  return story.finish();
+}
+
 uint64_t replacement_is_disturbed(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_archived_setup(seed);
   setup.fleet.controllers = 3;

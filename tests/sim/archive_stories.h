@@ -26,6 +26,8 @@ uint64_t fork_is_reviewed(uint64_t seed, bool tracing);
 uint64_t one_archiver_is_lost(uint64_t seed, bool tracing);
 // Bits flip in the archive. A restore is right, or is refused with a reason.
 uint64_t archive_rots(uint64_t seed, bool tracing);
+// Every gateway dies while a stop waits for archivers that are behind.
+uint64_t stop_meets_a_new_gateway(uint64_t seed, bool tracing);
 // The gateway dies during a `restore --replace`, and the next cannot hear the archivers.
 uint64_t replacement_is_disturbed(uint64_t seed, bool tracing);
 // An archiver whose feed or whose snapshots are slow fetches none of them twice.

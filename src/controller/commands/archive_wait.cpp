@@ -10,14 +10,6 @@ constexpr Duration kLongestRereading = 90min;
 // Longer than a change of gateway takes.
 constexpr Duration kTimeToRecoverLog = 3s;
 
-bool gateway_saves(const Guest& guest) {
-  if (!guest.report || guest.is(GuestState::kRecovering) || guest.is(GuestState::kDeposed))
-    return false;
-  const size_t voting =
-      std::ranges::count(guest.report->replicas, ReplicaState::kVoting, &ReplicaReport::state);
-  return voting >= std::min(guest.assignment().seats.size(), size_t{kQuorum});
-}
-
 }  // namespace
 
 bool ArchiveWait::is_needed(const Guest& guest) {
@@ -30,6 +22,14 @@ bool ArchiveWait::is_halted(const Guest& guest) {
          guest.report->archive.value.is_fenced;
 }
 
+bool ArchiveWait::gateway_saves(const Guest& guest) {
+  if (!guest.report || guest.is(GuestState::kRecovering) || guest.is(GuestState::kDeposed))
+    return false;
+  const size_t voting =
+      std::ranges::count(guest.report->replicas, ReplicaState::kVoting, &ReplicaReport::state);
+  return voting >= std::min(guest.assignment().seats.size(), size_t{kQuorum});
+}
+
 bool ArchiveWait::seems_behind(const Guest& guest) {
   const size_t all = guest.assignment().archivers.size();
   return gateway_saves(guest) &&
@@ -37,8 +37,13 @@ bool ArchiveWait::seems_behind(const Guest& guest) {
 }
 
 ArchiveWait::ArchiveWait(const cluster::Context& context, const ClusterState& state, GuestId guest,
-                         std::optional<Epoch> ended, OnEnd on_end)
-    : context_(context), state_(state), guest_(guest), ended_(ended), on_end_(std::move(on_end)) {
+                         std::optional<Epoch> ended, bool had_log, OnEnd on_end)
+    : context_(context),
+      state_(state),
+      guest_(guest),
+      ended_(ended),
+      had_log_(had_log),
+      on_end_(std::move(on_end)) {
   next_round_->set(began_);
 }
 
@@ -46,11 +51,12 @@ void ArchiveWait::ask() {
   const Guest* guest = state_.find(guest_);
   if (!guest || !(is_needed(*guest) || is_halted(*guest))) return finish(End::kNoLog);
   const RealTime now = context_.loop.now();
-  const bool has_no_log =
-      is_halted(*guest) ? ended_ || !copies_.empty()
-                        : !ended_ && now - began_ > kTimeToRecoverLog && !gateway_saves(*guest);
+  had_log_ |= gateway_saves(*guest);
+  const bool has_no_log = is_halted(*guest) || (!had_log_ && now - began_ > kTimeToRecoverLog);
   using enum archive::CopyState;
-  if (has_no_log && (has_copy(kSound) || !has_copy(kBeingRead)))
+  const bool has_heard_most =
+      copies_.size() >= archive_quorum(guest->assignment().archivers.size());
+  if (has_no_log && has_heard_most && (has_copy(kSound) || !has_copy(kBeingRead)))
     return finish(has_copy(kSound) || !has_copy(kDamaged) ? End::kNoLog : End::kBehind);
   if (now - last_read_at_ > kTimeToCatchUp || now - began_ > kLongestRereading)
     return finish(End::kBehind);
@@ -64,16 +70,17 @@ void ArchiveWait::ask() {
     polls_.push_back(archive::ArchiverPoll::ask(
         context_.loop, context_.network, registered, question, kCaughtUpAnswerPatience,
         [this, id = archiver.id](const auto& answers) {
-          on_answer(id, answers.empty() ? archive::AskCaughtUp::Answer{} : answers[0].second);
+          on_answer(id, answers.empty() ? nullptr : &answers[0].second);
         }));
   }
 }
 
 void ArchiveWait::on_answer(const std::string& archiver,
-                            const archive::AskCaughtUp::Answer& answer) {
-  copies_[archiver] = answer.copy;
-  if (answer.copy.state == archive::CopyState::kBeingRead) last_read_at_ = context_.loop.now();
-  ++(answer.has_caught_up ? caught_up_ : behind_);
+                            const archive::AskCaughtUp::Answer* answer) {
+  if (answer) copies_[archiver] = answer->copy;
+  if (answer && answer->copy.state == archive::CopyState::kBeingRead)
+    last_read_at_ = context_.loop.now();
+  ++(answer && answer->has_caught_up ? caught_up_ : behind_);
   const size_t quorum = archive_quorum(polls_.size());
   if (caught_up_ == quorum) return finish(End::kCaughtUp);
   if (behind_ + quorum <= polls_.size()) return;

@@ -24,19 +24,22 @@ class ArchiveWait {
   // True if it will give them no more, but its hosts may have the only sound copies.
   static bool is_halted(const Guest& guest);
   // By its gateway's last report, which may be old.
+  static bool gateway_saves(const Guest& guest);
   static bool seems_behind(const Guest& guest);
 
   // With `ended`, it asks once whether they have that epoch to its end. Otherwise it gives them
-  // some seconds to catch up with a guest that runs.
+  // some seconds to catch up with a guest that runs. Once its gateway has been seen to save, as
+  // `had_log` says too, a later outage is taken to pass, and never ends the wait with kNoLog.
   ArchiveWait(const cluster::Context& context, const ClusterState& state, GuestId guest,
-              std::optional<Epoch> ended, OnEnd on_end);
+              std::optional<Epoch> ended, bool had_log, OnEnd on_end);
 
   // What an archiver has found wrong with its copy. Empty if nothing.
   std::string damage() const;
 
  private:
   void ask();
-  void on_answer(const std::string& archiver, const archive::AskCaughtUp::Answer& answer);
+  // `answer` is null if it is silent.
+  void on_answer(const std::string& archiver, const archive::AskCaughtUp::Answer* answer);
   bool has_copy(archive::CopyState state) const;
   void finish(End end);
 
@@ -44,6 +47,7 @@ class ArchiveWait {
   const ClusterState& state_;
   const GuestId guest_;
   const std::optional<Epoch> ended_;
+  bool had_log_;
   OnEnd on_end_;
   const RealTime began_ = context_.loop.now();
   RealTime last_read_at_ = began_;  // When an archiver last said that it was rereading its copy.

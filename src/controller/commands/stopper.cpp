@@ -31,12 +31,14 @@ tl::unexpected<Refusal> archive_is_damaged(const std::string& name, const std::s
 
 void Stopper::start(const Guest& guest, Done<> done, const Actor& by, bool is_forced,
                     BeforeRemoval before_removal) {
+  if (is_forced && catching_up_.contains(guest.id()))
+    catching_up_.extract(guest.id()).mapped().done(is_being_stopped(guest.name()));
   if (guest.is_being_stopped || catching_up_.contains(guest.id()))
     return done(is_being_stopped(guest.name()));
   // No gateway takes an input before etcd says that the guest has started.
   if (guest.assignment().fresh) return finish(guest, std::move(done), by);
   Order order{std::move(done), by, !is_forced && ArchiveWait::is_needed(guest),
-              std::move(before_removal)};
+              std::move(before_removal), ArchiveWait::gateway_saves(guest)};
   // A large ledger serves on while its archivers reread it.
   const bool may_take_long =
       most_cold_pages_of(guest.record.spec) > 0 || ArchiveWait::seems_behind(guest);
@@ -48,7 +50,8 @@ void Stopper::start(const Guest& guest, Done<> done, const Actor& by, bool is_fo
 void Stopper::let_archive_catch_up(GuestId id, Order order) {
   const std::string name = parts_.state.find(id)->name();
   order.archive = std::make_unique<ArchiveWait>(
-      context_, parts_.state, id, std::nullopt, [this, id, name](ArchiveWait::End end) {
+      context_, parts_.state, id, std::nullopt, order.had_log,
+      [this, id, name](ArchiveWait::End end) {
         Order waited = std::move(catching_up_.extract(id).mapped());
         const std::string damage = std::exchange(waited.archive, nullptr)->damage();
         const Guest* guest = parts_.state.find(id);
@@ -56,7 +59,7 @@ void Stopper::let_archive_catch_up(GuestId id, Order order) {
         if (end == ArchiveWait::End::kBehind)
           return waited.done(damage.empty() ? archive_is_behind(name)
                                             : archive_is_damaged(name, damage));
-        waited.awaits_archive = end == ArchiveWait::End::kCaughtUp;
+        waited.had_log = waited.awaits_archive = end == ArchiveWait::End::kCaughtUp;
         fence(*guest, std::move(waited));
       });
   catching_up_[id] = std::move(order);
@@ -113,8 +116,8 @@ void Stopper::on_fenced(const Guest& guest, Stop& stop) {
     order.done(archive_is_behind(parts_.state.find(id)->name()));
   };
   if (!stop.order.awaits_archive) return conclude(ArchiveWait::End::kNoLog);
-  stop.order.archive =
-      std::make_unique<ArchiveWait>(context_, parts_.state, guest.id(), stop.epoch, conclude);
+  stop.order.archive = std::make_unique<ArchiveWait>(context_, parts_.state, guest.id(), stop.epoch,
+                                                     /*had_log=*/true, conclude);
 }
 
 void Stopper::on_archived(GuestId id) {

@@ -62,6 +62,7 @@ class Stopper {
     Actor by;
     bool awaits_archive = false;
     BeforeRemoval before_removal;
+    bool had_log = false;  // See ArchiveWait.
     unsigned fences = 0;
     std::unique_ptr<ArchiveWait> archive;
   };
