@@ -92,7 +92,8 @@ foreach(story key-by-a-reset key-by-overruns key-under-the-strain key-behind-a-s
               key-within-a-start key-behind-a-backlog)
   add_test(NAME sim.${story} COMMAND simulate --story ${story}-briefly --first 2 --seeds 1)
 endforeach()
-foreach(story key-on-any-rung key-far-under-the-strain heavy-on-a-noisy-host)
+foreach(story key-on-any-rung key-by-the-prices key-far-under-the-strain key-in-a-rush-of-three
+              heavy-on-a-noisy-host)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --first 2 --seeds 1)
 endforeach()
 foreach(story key-by-a-pause key-by-a-crash)
@@ -100,6 +101,7 @@ foreach(story key-by-a-pause key-by-a-crash)
   add_test(NAME sim.four-seats-${story}
            COMMAND simulate --large --story ${story}-briefly --first 2 --seeds 1)
 endforeach()
+tercet_open_bug(key-by-starts "a key came through one host" --story key-by-starts --first 2 --seeds 1)
 add_test(NAME sim.noisy-machines
          COMMAND simulate --story noisy-machines-briefly --first 1 --seeds 2)
 add_test(NAME sim.heavy-amid-noise COMMAND simulate --story heavy-amid-noise --first 2 --seeds 1)
@@ -185,9 +187,10 @@ endforeach()
 add_test(NAME sim.zone-lost-with-little-cpu
          COMMAND simulate --story zone-lost-with-little-cpu --seeds 2)
 foreach(story site-lost fork-reviewed original-cut-off restores-race stop-and-restore one-archiver-lost archive-rots
-              archive-rots-before-a-stop)
+              archive-rots-before-a-stop replacement-disturbed stop-meets-a-new-gateway)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 50)
 endforeach()
+add_test(NAME sim.busy-archiver COMMAND simulate --story busy-archiver --seeds 6)
 add_test(NAME sim.archived COMMAND simulate --archived --seeds 100)
 add_test(NAME sim.listen-new-settings COMMAND simulate --listen --story new-settings --seeds 50)
 add_test(NAME sim.cold COMMAND simulate --cold --seeds 150)
@@ -195,6 +198,10 @@ add_test(NAME sim.cold-archived COMMAND simulate --cold --archived --seeds 40)
 foreach(story upgrades new-settings forced restores noisy-neighbour-calls hostile-host site-lost)
   add_test(NAME sim.cold-${story} COMMAND simulate --cold --story ${story} --seeds 20)
 endforeach()
+# That list has every story but the long ones and those of open bugs.
+add_test(NAME sim.cold-stories
+         COMMAND xargs --verbose --max-args=1 --arg-file=${CMAKE_CURRENT_SOURCE_DIR}/cold_stories.txt
+                 $<TARGET_FILE:simulate> --cold --first 1 --seeds 2 --story)
 foreach(story cold-pages-rot-in-turn cold-pages-rot-everywhere)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 30)
 endforeach()
