@@ -25,10 +25,13 @@ const { values: options } = parseArgs({
     "random-ids": { type: "boolean", default: false },
     "ordinary-keys": { type: "boolean", default: false }, // With room for a day of them.
     "no-faults": { type: "boolean", default: false },
+    neighbour: { type: "string" }, // A folder on another disk, for one host and a neighbour that saturates it.
+    period: { type: "string", default: "60" }, // Of each line of figures, in seconds.
   },
 });
 const build = path.resolve(process.argv[1], "../../../build");
 const folder = fs.mkdtempSync(path.join(os.tmpdir(), "tercet-ledger-"));
+const busyFolder = options.neighbour && fs.mkdtempSync(path.resolve(options.neighbour, "tercet-ledger-"));
 const wasm = `${build}/tests/cluster/guests/annalist.wasm`;
 const env = { ...process.env, TERCET_CLUSTER: `${folder}/cluster.json` };
 
@@ -129,19 +132,37 @@ async function rotAndAwaitMend(host) {
  * @param {number} quota
  */
 async function watchMinute(load, quota) {
-  await sleep(60_000);
+  await sleep(1000 * Number(options.period));
   const now = await guest();
   const gib = ((now.data_used_percent * quota) / 102_400).toFixed(1);
   console.log(`${gib} GiB: ${peakMib()} MiB, ${load.takeFigures()}, ${now.slips} slips, deadline ${now.deadline_ms}`);
   return now.data_used_percent;
 }
 
+/** @param {() => Promise<unknown>} act */
+async function besideANeighbour(act) {
+  let isOver = false;
+  const writers = Array.from({ length: 8 }, async (_, number) => {
+    const words = ["if=/dev/zero", `of=${busyFolder}/noise${number}`, "bs=4M", "count=32", "oflag=direct,dsync"];
+    while (!isOver) await promisify(execFile)("dd", words);
+  });
+  await act();
+  isOver = true;
+  await Promise.all(writers);
+}
+
 async function run() {
+  if (busyFolder) {
+    fs.mkdirSync(`${busyFolder}/h1`, 0o700);
+    fs.mkdirSync(`${folder}/hosts`);
+    fs.symlinkSync(`${busyFolder}/h1`, `${folder}/hosts/h1`);
+  }
   await tercet("up", "--dir", folder, "--detach", "--port", "0", "--hosts", "5");
   const quota = Math.max(1025, Math.ceil(Number(options.gib) * 2048));
   const flags = [`--data-mib=${quota}`, `--env=SIZE=${options.size}`];
   if (options["random-ids"]) flags.push("--env=IDS=random");
   if (options["ordinary-keys"]) flags.push("--key-history=432000000");
+  if (busyFolder) flags.push("--on=h1,h2,h3");
   const { url } = JSON.parse(await tercet("deploy", "books", wasm, "--json", ...flags));
   await awaitFourReplicas("");
   const startLoad = (/** @type {number} */ first) =>
@@ -165,6 +186,11 @@ async function run() {
     load = startLoad(count);
   }
   while (percent < 50) percent = await watchMinute(load, quota);
+  if (busyFolder) {
+    console.log("While a neighbour saturates the disk of h1:");
+    await besideANeighbour(() => watchMinute(load, quota));
+    console.log(`its replicas are then ${JSON.stringify((await guest()).replicas)}`);
+  }
   if (options["no-faults"]) return load.stop();
 
   const victim = (await guest()).replicas[0].host;
@@ -181,6 +207,7 @@ async function run() {
 
 process.on("exit", () => {
   execFileSync(`${build}/tercet`, ["down", "--dir", folder]);
+  if (busyFolder) fs.rmSync(busyFolder, { recursive: true });
   if (process.exitCode === 0) fs.rmSync(folder, { recursive: true });
   else console.log(`The cluster's logs and data are in ${folder}`);
 });
