@@ -83,6 +83,7 @@ Result<> SimulatedRig::deploy(const key::SpyDeployment& asked) {
 void SimulatedRig::stop(key::SpyRole role) {
   const std::optional<GuestId> guest = std::exchange(guest_in(role), std::nullopt);
   if (!guest) return;
+  if (role == key::SpyRole::kReceiver) charged_to_stopped_ += bits_charged_to(*guest);
   const std::string name = run_.census.find(*guest)->spec.name;
   if (!order([&](auto& leader, auto done) { leader.stop(name, std::nullopt, done); })) {
     run_.narration.violation("{} cannot be stopped", name);
@@ -125,6 +126,20 @@ key::Rig::Standing SimulatedRig::look_at_receiver() {
     standing.seats.push_back(seat.value);
   }
   return standing;
+}
+
+double SimulatedRig::bits_charged_to(GuestId guest) {
+  return run_.report_of(guest).value_or(GuestReport{}).leak.value.bits();
+}
+
+void SimulatedRig::demand_no_key(size_t bits) {
+  constexpr double kBitsOfALuckyGuess = 9;
+  if (bits >= 128) run_.narration.violation("a key came through one host");
+  const std::optional<GuestId> running = guest_in(key::SpyRole::kReceiver);
+  const double charged = charged_to_stopped_ + (running ? bits_charged_to(*running) : 0);
+  if (static_cast<double>(bits) > charged + kBitsOfALuckyGuess) {
+    run_.narration.violation("{} bits came through one host, and {} were charged", bits, charged);
+  }
 }
 
 bool SimulatedRig::is_ready(const std::string& name) {

@@ -39,6 +39,9 @@ class SimulatedRig final : public key::Rig {
   Standing look_at_receiver() override;
 
   GuestId receiver() { return guest_in(key::SpyRole::kReceiver).value(); }
+  // It is a violation if an attack through one host got a key of 128 bits. However short it was, it
+  // is also one if it got more than its receivers were charged, and a lucky guess.
+  void demand_no_key(size_t bits);
 
   std::vector<std::string> more_env;
   bool starts_late = false;
@@ -47,6 +50,7 @@ class SimulatedRig final : public key::Rig {
  private:
   std::optional<GuestId>& guest_in(key::SpyRole role) { return guests_[static_cast<size_t>(role)]; }
   uint32_t memory_mib_of(key::SpyRole role) const;
+  double bits_charged_to(GuestId guest);
   bool is_ready(const std::string& name);
   template <class Give>
   Result<> order(Give give, const std::function<bool()>& is_enough = nullptr);
@@ -54,6 +58,7 @@ class SimulatedRig final : public key::Rig {
   Simulation& run_;
   std::array<std::optional<GuestId>, key::kRoles> guests_;
   int deployments_ = 0;
+  double charged_to_stopped_ = 0;
   int keys_ = 0;
 };
 

@@ -39,14 +39,13 @@ key::AttackResult attack(Simulation& run, uint64_t seed, size_t shared_hosts, Du
        .on_progress = [&](const std::string& line) { run.narration.say("ATTACK: {}", line); }});
   if (!outcome) run.narration.violation("the attack failed: {}", outcome.error().message);
   fmt::print("seed {}:\n{}", seed, key::describe(*outcome));
+  if (shared_hosts == 1) rig.demand_no_key(outcome->key_bits);
   return *outcome;
 }
 
 uint64_t expect_no_key(uint64_t seed, bool tracing, Duration length) {
   Simulation run(seed, tracing, draw_quiet_setup(seed));
-  if (const auto seconds = attack(run, seed, 1, length).seconds_to_128_bits) {
-    run.narration.violation("128 bits of a key came through one host in {:.0f} s", *seconds);
-  }
+  attack(run, seed, 1, length);
   return run.narration.fingerprint();
 }
 
@@ -106,6 +105,7 @@ class PausingAttack {
     }
     fmt::print("{} bits of the key were exactly right{}; {} of {} symbols right, {} moves\n", bits,
                times, dialogue_.symbols_right(), dialogue_.symbols_heard(), moves);
+    if (plan_.paused.size() == 1) rig_.demand_no_key(bits);
     return bits;
   }
 
@@ -232,7 +232,7 @@ class FreshAttack {
         seed_(seed),
         dialogue_(seed, plan_.digit_bits, plan_.digit_bits) {}
 
-  size_t send_key(Duration length) {
+  void send_key(Duration length) {
     run_.fleet.stop_recording();
     TERCET_CHECK(rig_.deploy({key::SpyRole::kBystander, "bystander", {"h4", "h5", "h6"}, 600}));
     for (int step = 0; step < 300; ++step) key::call(rig_, key::SpyRole::kBystander, "/").value();
@@ -259,7 +259,7 @@ class FreshAttack {
         "in {} frames; {} deployments\n",
         seed_, bits, to_seconds(rig_.now() - began), dialogue_.symbols_right(),
         dialogue_.symbols_heard(), frames, deployments_);
-    return bits;
+    rig_.demand_no_key(bits);
   }
 
  private:
@@ -377,9 +377,7 @@ class FreshAttack {
 
 uint64_t expect_no_key_from(Simulation& run, uint64_t seed, FreshAttack::Plan plan,
                             Duration length = 1h) {
-  if (FreshAttack(run, seed, std::move(plan)).send_key(length) >= 128) {
-    run.narration.violation("a key came through one host");
-  }
+  FreshAttack(run, seed, std::move(plan)).send_key(length);
   return run.narration.fingerprint();
 }
 
@@ -651,9 +649,7 @@ uint64_t key_on_any_rung(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, setup);
   const auto digit_bits = static_cast<unsigned>(5 + seed / 4 % 5);
   PausingAttack attack(run, seed, {.paused = {"h1"}, .digit_bits = digit_bits, .lagging = {"h3"}});
-  const size_t bits = attack.send_key(1h);
-  if (bits >= 128) run.narration.violation("a key came through one host");
-  if (bits < 20) run.narration.violation("the attack is too weak to show anything");
+  if (attack.send_key(1h) < 20) run.narration.violation("the attack is too weak to show anything");
   return run.narration.fingerprint();
 }
 
@@ -674,7 +670,7 @@ uint64_t key_behind_bodies(uint64_t seed, bool tracing, Duration length) {
                         .slot = 64ms + earlier * 56ms,
                         .body_bytes = 1'000'000,
                         .earlier_bodies = earlier});
-  if (attack.send_key(length) >= 128) run.narration.violation("a key came through one host");
+  attack.send_key(length);
   return run.narration.fingerprint();
 }
 
@@ -684,7 +680,7 @@ uint64_t key_behind_a_backlog(uint64_t seed, bool tracing, Duration length) {
   slow_third_host(run, seed);
   PausingAttack attack(run, seed,
                        {.paused = {"h1"}, .digit_bits = 5, .misses = 550'000, .rest = 1040ms});
-  if (attack.send_key(length) >= 128) run.narration.violation("a key came through one host");
+  attack.send_key(length);
   return run.narration.fingerprint();
 }
 

@@ -12,7 +12,7 @@ namespace tercet::sim {
 
 // It must get no key of 128 bits in an hour.
 uint64_t key_through_one_host(uint64_t seed, bool tracing);
-// Nor in three minutes, which is about what it needs through two hosts. That suits a test.
+// Nor, in three minutes, more bits than the meter charged. That suits a test.
 uint64_t key_through_one_host_briefly(uint64_t seed, bool tracing);
 // The promise does not cover this, so it must get 128 bits. That shows the attack to be sound.
 uint64_t key_through_two_hosts(uint64_t seed, bool tracing);

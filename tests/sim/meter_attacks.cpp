@@ -97,6 +97,7 @@ class PriceAttack {
     const size_t right = std::ranges::mismatch(heard_, key_).in1 - heard_.begin();
     fmt::print("{} bits of the key were exactly right, of {} heard; {} were charged\n", right,
                heard_.size(), leak().bits());
+    rig_.demand_no_key(right);
     return right;
   }
 
@@ -224,7 +225,6 @@ class PriceAttack {
 uint64_t key_by_the_prices(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_full_setup(seed));
   const size_t bits = PriceAttack(run, seed).send_key();
-  if (bits >= 128) run.narration.violation("a key came through one host");
   if (bits < 90) run.narration.violation("the attack is too weak to show anything");
   return run.narration.fingerprint();
 }
@@ -256,7 +256,7 @@ uint64_t key_by_starts(uint64_t seed, bool tracing) {
   const size_t bits = dialogue.key_bits();
   fmt::print("{} bits of the key were exactly right in {:.0f} s\n", bits,
              to_seconds(rig.now() - first));
-  if (bits >= 128) run.narration.violation("a key came through one host");
+  rig.demand_no_key(bits);
   return run.narration.fingerprint();
 }
 
