@@ -18,6 +18,21 @@ Simulation::Setup draw_archived_setup(uint64_t seed) {
   return setup;
 }
 
+// As a backlog on the link would. Frames can be joined, and an empty one is a ping.
+void delay_feed(Simulation& run, const std::string& gateway, const std::string& archiver,
+                Duration by) {
+  run.world.fabric.tamper = [=, &run, others = run.world.fabric.tamper, has_hello = false,
+                             held = std::multimap<Instant, Bytes>()](const std::string& from,
+                                                                     const std::string& to,
+                                                                     Bytes& frame) mutable {
+    others(from, to, frame);
+    if (from != gateway || to != archiver || !std::exchange(has_hello, true)) return;
+    const Instant now = run.world.scheduler.now();
+    held.emplace(now + by, std::exchange(frame, {}));
+    while (held.begin()->first <= now) frame += held.extract(held.begin()).mapped();
+  };
+}
+
 class ArchiveStory {
  public:
   ArchiveStory(uint64_t seed, bool tracing, const Simulation::Setup& setup)
@@ -106,9 +121,9 @@ class ArchiveStory {
   }
 
   // With no fault under way but one of archivers or of the gateway, so nothing may be lost.
-  void stop_and_continue() {
+  void stop_and_continue(uint64_t percent_replaced = 30) {
     const GuestId original = guest();
-    const bool replaces = run.random.percent(30);
+    const bool replaces = run.random.percent(percent_replaced);
     is_restored_ = false;
     for (int tries = 0; tries < 400 && !is_restored_; ++tries) {
       with_leader([=, this](controller::Controller& leader) {
@@ -385,6 +400,73 @@ uint64_t one_archiver_is_lost(uint64_t seed, bool tracing) {
   // An output's place in its tick is drawn, and differs between the runs.
   TERCET_CHECK(with <= without + Timing{}.tick + 1ms);
   return fingerprint;
+}
+
+uint64_t replacement_is_disturbed(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_archived_setup(seed);
+  setup.fleet.controllers = 3;
+  setup.spec.archive.value.holds_replies = false;
+  ArchiveStory story(seed, tracing, setup);
+  Simulation& run = story.run;
+  run.fleet.stop_recording();
+  story.shoppers.order(200, 10s);
+  run.pass(1s);
+
+  const std::string own = run.census.find(story.guest())->assignment.gateway.value;
+  const Duration replay = run.random.spread(50ms, 3s);
+  for (Machine* archiver : story.archivers) {
+    archiver->node->process.loop.pace.bulk = replay;
+    for (const Machine* gateway : run.fleet.with_role(Role::kGateway)) {
+      if (gateway->name != own) story.later.cut(archiver->name, gateway->name, 8s);
+    }
+  }
+  const bool loses_leader = run.random.percent(40);
+  run.world.scheduler.after(run.random.between(0ns, 2 * replay), [&] {
+    story.later.kill(run.fleet.named(own), 10s);
+    if (loses_leader && run.fleet.leader()) story.later.kill(*run.fleet.leader(), 2s);
+  });
+  run.world.scheduler.after(8s, [&] {
+    for (Machine* archiver : story.archivers) archiver->node->process.loop.pace = setup.fleet.pace;
+  });
+  const GuestId original = story.guest();
+  story.stop_and_continue(/*percent_replaced=*/100);
+  // The leader that was to answer has died.
+  if (!story.is_restored() && story.guest() != original) story.stop_and_continue(100);
+  run.pass(10s);
+  return story.finish();
+}
+
+uint64_t busy_archiver_catches_up(uint64_t seed, bool tracing) {
+  Simulation::Setup setup;
+  setup.fleet.archivers = 1;
+  const bool is_feed_late = seed % 2 == 0;
+  setup.fleet.gateway.checkpoint_ages = {is_feed_late ? 200ms : 20ms, 0ms};
+  if (is_feed_late) setup.fleet.archiver.snapshots.longest_replay = 300ms;
+  Simulation run(seed, tracing, setup);
+  Machine& archiver = *run.fleet.with_role(Role::kArchiver).front();
+  run.send_traffic(3s);
+  run.pass(20s);
+  run.fleet.kill(archiver);
+  archiver.disk.restore({});
+  run.pass(20s);
+  run.fleet.start(archiver);
+
+  // Either each snapshot comes 2 s before its announcement, or 64 more hashes are agreed meanwhile.
+  const std::string gateway = run.census.guests().begin()->second.assignment.gateway.value;
+  if (is_feed_late) {
+    delay_feed(run, gateway, archiver.name, 2s);
+  } else {
+    archiver.node->process.loop.pace.bulk = 3s;
+  }
+  send_burst(run, 1500, 20s);
+  run.pass(20s);
+  const archive::FeedServer::Counters& counters =
+      dynamic_cast<const ArchiverNode&>(*archiver.node).archiver().counters();
+  if (counters.snapshots_stored == 0 || counters.snapshots_failed > 0) {
+    run.narration.violation("the archiver stored {} snapshots, and gave up {}",
+                            counters.snapshots_stored, counters.snapshots_failed);
+  }
+  return run.narration.fingerprint();
 }
 
 uint64_t archive_rots_before_a_stop(uint64_t seed, bool tracing) {

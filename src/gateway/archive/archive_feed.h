@@ -37,6 +37,8 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
   void reassign(const Assignment& assignment);
   // Call it whenever the sequencer may have sealed or saved an entry.
   void poll();
+  // A tick's frames have left for the hosts. Until they answer, packing delays no seal or reply.
+  void on_frames_sent();
 
   // Whether replies to clients wait for the archive, and 202s with them.
   bool holds_replies() const { return spec_.archive.value.holds_replies && is_archived(); }
@@ -79,6 +81,7 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
     uint64_t prepared = 0;
     RealTime next_supply;
     RealTime caught_up_at;
+    RealTime awaited_until;  // After its link was lost.
   };
 
   void on_message(const ArchiverAddress& from, Epoch epoch,
