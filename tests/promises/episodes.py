@@ -302,15 +302,17 @@ def failure_during_replacement(faults):
 
 
 def lost_learner(how, faults):
-    """The largest guest's learner fails while it is being built, and is needed to end a pause."""
+    """A learner fails while it is being built, and is needed to end a pause. Four seats need none."""
+    name = "large" if faults.guests["large"]["seats"] == 3 else "busy"
+
     def learner():
-        now = faults.cluster.manage("/v1/guests/large") or {"replicas": []}
+        now = faults.cluster.manage(f"/v1/guests/{name}") or {"replicas": []}
         return next((each["host"] for each in now["replicas"] if each["learner"]), None)
 
-    faults.kill(faults.seat(faults.guests["large"]))
+    faults.kill(faults.seat(faults.guests[name]))
     if host := wait_for(learner, 5, every=0.002):
         _strike(faults, host, how)
-        with faults.claim("gives_up", ["large"]):
+        with faults.claim("gives_up", [name]):
             wait_for(lambda: learner() != host, 10)
         faults.linger(1)
 

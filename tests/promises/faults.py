@@ -24,6 +24,11 @@ def seats(guest):
     return [replica["host"] for replica in guest["replicas"] if not replica["learner"]]
 
 
+def all_seats(guest):
+    """The status shows a fourth seat as the standby."""
+    return seats(guest) + [guest["standby"]] * (guest.get("seats") == 4)
+
+
 def is_whole(guest):
     return guest["state"] == "serving" and \
         [replica["state"] for replica in guest["replicas"]] == ["voting"] * 3
@@ -94,9 +99,13 @@ class Faults:
         return urlsplit(self.nodes[gateway]["url"]).port
 
     def seated_on(self, hosts, count):
-        """The guests that have just so many seats among these hosts."""
+        """The guests that are just so many short of three seats without these hosts.
+
+        One whose standby is about to take a seat is left out, for its count is not known.
+        """
         return [name for name in self.names
-                if len(set(hosts) & set(seats(self.guests[name]))) == count]
+                if self.guests[name]["standby_state"] not in ("awaited", "catching-up")
+                and max(3 - len(set(all_seats(self.guests[name])) - set(hosts)), 0) == count]
 
     def kill(self, *nodes):
         self.lose_calls_of(nodes)

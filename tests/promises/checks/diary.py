@@ -96,6 +96,13 @@ def copies_answer(record):
                 yield "answered", f"{copy.name}: a request had no final answer, or a wrong one"
 
 
+def _is_same(reply, copy_reply, backup_began):
+    """A copy carries out what was saved but not yet answered, and then its clock is a later one."""
+    if reply.ended < backup_began:
+        return reply.body == copy_reply.body
+    return json.loads(reply.body) | {"now_ns": 0} == json.loads(copy_reply.body) | {"now_ns": 0}
+
+
 def copies_go_on_from_one_moment(record):
     for original, copy, count in _copies(record):
         deliveries = original.deliveries()
@@ -110,7 +117,7 @@ def copies_go_on_from_one_moment(record):
             if seq > count and request.confirmed_at < began:
                 yield "backup-has-confirmed", f"{copy.name} has {count}, and not {request}"
             if repeat and seq <= count and not (
-                    repeat.reply and repeat.reply.replayed and repeat.reply.body == reply.body):
+                    repeat.reply and repeat.reply.replayed and _is_same(reply, repeat.reply, began)):
                 yield "copy-has-keys", f"{copy.name}: {repeat}, after {reply.body}"
             if repeat and seq > count and repeat.reply:
                 yield "copy-gives-410", f"{copy.name}: {repeat}"

@@ -37,7 +37,7 @@ def decisions(record):
     for sample in record.events["decisions"]:
         name = sample["guest"]
         for batch in sample["batches"]:
-            if not _is_median(batch):
+            if not _is_median(batch, decided.get((name, batch["batch"] - 1), batch)):
                 yield "median", f"{name}: {batch}"
             if batch["time_ns"] < batch["anchor_ns"]:
                 yield "not-before-anchor", f"{name}: {batch}"
@@ -49,12 +49,18 @@ def decisions(record):
             yield "medians-go-forward", f"{later_place[0]}: {earlier}, then {later}"
 
 
-def _is_median(batch):
-    """Of three hosts' proposals, or of two that are equal."""
+def _is_median(batch, previous):
+    """Of three hosts' proposals, or of two that are equal.
+
+    With four seats the earliest three may change, so a median may be raised to the previous time.
+    """
     by_host = {each["host"]: each["time_ns"] for each in batch["proposals"]}
     times = sorted(time for time in by_host.values() if time is not None)
     time = batch["time_ns"]
-    return times == [time, time] or (len(times) == 3 and times[1] == time)
+    medians = times[:1] if len(times) == 2 and times[0] == times[1] else times[1:-1]
+    if len(by_host) == 4:
+        return any(time == max(median, previous["time_ns"]) for median in medians)
+    return medians == [time]
 
 
 def stopped_guests_leave_nothing(record):

@@ -8,7 +8,7 @@ from functools import partial
 from time import monotonic
 
 from cluster import ETCD, HOSTS
-from faults import is_whole, seats
+from faults import all_seats, is_whole
 from lifetime import await_recovery
 
 _versions = itertools.count(1)
@@ -95,7 +95,7 @@ def move_by_backup(faults, name):
 
 
 def _any_seat(faults, guest):
-    return faults.random.choice(seats(guest) + [guest["standby"]] * (guest["seats"] == 4))
+    return faults.random.choice(all_seats(guest))
 
 
 def _strike_seat(how, faults, guest):
