@@ -254,7 +254,8 @@ def the_ladder_holds_on(record):
 
 def _limited_until(guest, view, start, end):
     """The allowance of a guest that has been cut lasts for as long as its limit refuses anything."""
-    if view["rung"] != ALLOWANCE_RUNG or not _slips_of("overload", view):
+    is_in_debt = view["bits_owed"] > DEBT_BANDS[0][0] - 1  # Its allowance is then a rung higher.
+    if view["rung"] not in (ALLOWANCE_RUNG, ALLOWANCE_RUNG + is_in_debt) or not _slips_of("overload", view):
         return -inf
     return LIFT_SECONDS + max((each.ended for request in _made_within(guest, start, end)
                                for each in request.exchanges if each.problem and each.status == 503),
