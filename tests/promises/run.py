@@ -3,6 +3,7 @@
 
 import argparse
 import gc
+import multiprocessing
 import os
 import random
 import resource
@@ -11,6 +12,7 @@ import signal
 import sys
 import tempfile
 from collections import Counter, defaultdict
+from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -24,6 +26,9 @@ import episodes
 import experiment
 import record as records
 import roll
+
+CHECKERS = 4
+_inherited = {}  # By each checker, from its parent.
 
 
 def parse_arguments():
@@ -108,12 +113,23 @@ def summarize_timing(record):
         print(f"longest p90 beside a flood {seconds:.2f} s: {where}")
 
 
+def apply_checks(record, all_checks):
+    """Yields the findings. A long record takes minutes, so a few forked processes share the work."""
+    forks = multiprocessing.get_context("fork")
+    with ProcessPoolExecutor(CHECKERS, forks, _inherited.update, ({"record": record},)) as pool:
+        for findings in pool.map(_apply_check, all_checks):
+            yield from findings
+
+
+def _apply_check(check):
+    return list(check(_inherited["record"]))
+
+
 def judge(record, timed, all_checks, forge):
     """Prints the findings. Returns whether every promise was kept and every forgery caught."""
     findings = defaultdict(list)
-    for check in all_checks:
-        for rule, evidence in check(record):
-            findings[rule].append(evidence)
+    for rule, evidence in apply_checks(record, all_checks):
+        findings[rule].append(evidence)
     broken = {rule for rule in findings if timed or rule not in checks.TIMED_RULES}
     for rule, evidence in findings.items():
         print(f"{'BROKEN' if rule in broken else 'not asserted'}: {rule}, {len(evidence)} times")

@@ -88,6 +88,11 @@ def partners_act_once(record):
         if told["status"] == 200:
             if told["receipt"] != str(card) or not (card in keys or card in books):
                 yield "result-is-true", f"{guest.name}: {request}"
+        elif told["status"] == 0 and told["receipt"].startswith("the call was not carried out"):
+            if card in books or card in keys:
+                yield "result-is-true", f"{guest.name}: {request}"
+            if not (card % 3 == BOOKS and _overlaps(record, "unlisted", request, "books")):
+                yield "no-invented-failure", f"{guest.name}: {told} to {request.describe()}"
         elif told["status"] or not _may_be_unknown(record, guest, request, card):
             yield "no-invented-failure", f"{guest.name}, partner {card % 3}: {told} to {request.describe()}"
 

@@ -57,6 +57,8 @@ FORGERIES = [
     ("callee-acts-once", _miscount("books", booked=2)),
     ("result-is-true", lambda record: _audit(record, "books").clear()),
     ("no-invented-failure", _misreport(status=0)),
+    ("result-is-true", _misreport(status=0, receipt="the call was not carried out")),
+    ("no-invented-failure", _misreport(status=0, receipt="the call was not carried out")),
     ("timer-fires-once", _miscount("shop", fired=0)),
     ("timer-fires-once", _miscount("shop", fired=2)),
     ("timer-fires-once", _miscount("shop", early=1)),
@@ -89,10 +91,10 @@ def _first_orders(record):
 
 
 def outcomes(record):
-    """(rule, whether the forgery adds a finding under it)."""
+    """(name, whether it adds a finding under its rule) for each forgery."""
     small = _first_orders(record)
     original, known = pickle.dumps(small), _findings(small)
-    for rule, forgery in FORGERIES:
+    for number, (rule, forgery) in enumerate(FORGERIES):
         forged = pickle.loads(original)
         forgery(forged)
-        yield rule, any(found == rule for found, _ in _findings(forged) - known)
+        yield f"{rule} ({number})", any(found == rule for found, _ in _findings(forged) - known)
