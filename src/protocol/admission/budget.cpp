@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kUsualDepth = 900ms;
 constexpr Duration kStrictDepth = 96ms;
 // So strictness is over when those who were refused come back after their Retry-After of a second.
-constexpr Duration kMostOffered = 600ms;
+constexpr Duration kMostOffered = 900ms;
 
 // The mean of any costs is at least three quarters of their lower quartile. So with this margin the
 // price refuses no steady load that the guest can run.
@@ -100,8 +100,10 @@ bool AdmissionBudget::is_strict(VirtualTime now) const {
   return is_strict_ && passed < kMostOffered && rate_ * to_seconds(passed) < offered_;
 }
 
-bool AdmissionBudget::holds_a_burst(VirtualTime now) const {
-  return level_ - rate_ * to_seconds(std::max(0ns, now - drained_at_)) > strict_depth();
+std::optional<Duration> AdmissionBudget::burst_left(VirtualTime now) const {
+  const double level = level_ - rate_ * to_seconds(std::max(0ns, now - drained_at_));
+  if (level <= strict_depth()) return std::nullopt;
+  return std::chrono::duration_cast<Duration>(level / rate_ * 1s);
 }
 
 double AdmissionBudget::strict_depth() const {
@@ -155,9 +157,10 @@ bool AdmissionBudget::grows_slowly() const {
   return by_hosts_ && by_hosts_->period == kSlowPeriodOfHosts;
 }
 
+// It skips the flat start of the curve.
 void AdmissionBudget::let_grow(Duration period, VirtualTime now) {
   TERCET_CHECK(period < kSlowPeriodOfHosts);
-  by_hosts_ = {by_hosts_.value().rate_at(now), now, period};
+  by_hosts_ = {by_hosts_.value().rate_at(now), now - period * 3 / 4, period};
 }
 
 // A strict budget admits little of bursts on average, but each at its full rate.
@@ -184,8 +187,7 @@ bool AdmissionBudget::has_load_risen(VirtualTime now) const {
 
 bool AdmissionBudget::sees_a_surge(VirtualTime now) const {
   const uint64_t recent = admitted_ - admitted_before(now - 2 * kShortestWindow);
-  return recent >= kSmallestSurge && 2 * recent > admitted_ - admitted_before(now - kHistory) &&
-         batches_.back().at >= now;
+  return recent >= kSmallestSurge && has_load_risen(now) && batches_.back().at >= now;
 }
 
 uint64_t AdmissionBudget::admitted_before(VirtualTime anchor) const {
