@@ -101,6 +101,7 @@ def _slow_two_hosts_of(name, how, faults):
             window["stall"] = 0.2 + 2 * more_grace
             window["delay_ms"] = 1000 * window["stall"]
             faults.inject_directly(*hosts, delay_ms=window["delay_ms"])
+            window["slowed"] = monotonic()  # On a busy machine, the two orders take 100 ms.
             faults.linger(2)
         else:
             window["stall"] = 0.4 + 2 * more_grace
