@@ -137,6 +137,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [A gateway that is out of CPU](a-gateway-out-of-cpu.md): a storm of handshakes, and why a short queue costs throughput.
 - [A gateway that stalls](a-gateway-that-stalls.md): its own lateness no longer counts as slips, which did not shorten a quiet guest's waits.
 - [Checking the new promises from outside](checking-the-new-promises.md): one defect, two wrong rules, and why three bounds on time fail on a busy machine.
+- [Checking the promises where features meet](checking-where-features-meet.md): every command against every failure, and a roll under clients of every habit, found two bugs.
 - [Fair shares of a gateway](fair-shares-of-a-gateway.md): a line for each guest replaced working out who is to blame.
 - [Client threads](client-threads.md): connections belong to threads and guests do not, and the threads meet once a tick.
 - [Ending a flood](ending-a-flood.md): a refusal costs as much as a reply, and the queue moved to where nobody saw it.
