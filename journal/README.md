@@ -130,6 +130,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [Small gains, not kept](small-gains-not-kept.md): link-time optimisation, allocators and prefetching, measured side by side.
 - [The build and the allocator](the-build-and-the-allocator.md): a huge page of code, and mimalloc for gateways alone.
 - [One budget for admission](one-budget-for-admission.md): one bucket with three rates, and what the leak meter made of an overload.
+- [Admission, whatever is owed](admission-whatever-is-owed.md): why the acquirer was refused, and a limit that grows when the hosts have room.
 - [Shedding by measured capacity](shedding-by-measured-capacity.md): slips say too little about an overload, so the gateway measures, and pays a slip for each cut.
 - [Refusing early](refusing-early.md): for a standing queue, and not for a slow network.
 - [epoll against io_uring](epoll-against-io-uring.md): three were built, and the plainest won.

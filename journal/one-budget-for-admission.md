@@ -62,7 +62,7 @@ Every node, the clients and the mocks shared four cores of a machine with a load
 
 ## On an idle machine
 
-The manual has the tables for [the ledgers](../docs/overload.md#measured) and [the acquirer](../docs/acquirer.md#measuring-it). The budget works where the guest's clock is the limit, and not where its hosts are.
+[A later entry](admission-whatever-is-owed.md) has the figures for the ledgers and the acquirer. The budget works where the guest's clock is the limit, and not where its hosts are.
 
 `overload-makes-all-wait` failed three times: 728 to 827 served a second, a p99 of 2.6 to 3.7 s, and the core 48 to 53% busy. Only its last condition held, with a p50 of 18 ms before and 18 to 20 after, at 44 to 76 bits owed.
 Its generator got answers to only 83 to 95% of its requests. On a busy machine, against a server that did nothing, it reported a p99 of 5.1 s. We did not repeat that control on the idle one.

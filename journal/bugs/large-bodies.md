@@ -48,3 +48,9 @@ Of those sixteen requests one cost slips, a late step and an overrun, and had a 
 
 `perf` showed the client thread zeroing huge pages for 58 and 36 ms on end. An answer that was kept for that thread forgot its owner, so the path that shares a large body was never taken, and all 16 MiB were copied.
 With that mended, and large buffers in small pages, the neighbour's longest reply fell from 111 and 116 ms to 52 and 74. Its p99, on a busy machine, was 30 and 39 before, and 31 and 55 after.
+
+## As built
+
+The gateway seals one piece of an input in each batch, at twice the guest's allowance of bytes, and replicas join them. A seat sends an output 128 KiB at a time, at 80 MB/s, and the gateway votes on the whole.
+A replica gives notice two ticks before it takes, sends or replays a large body. A notice is voted, and takes effect only when its own step is due. So the longer wait follows from the arrivals and the program alone.
+Beside an echo of 16 MiB every 2 s, a neighbour's p99 was 22.0 to 22.5 ms against 21.5, and its p99.9 was 26 to 28 against 22.

@@ -2,8 +2,12 @@
 package main
 
 import (
+	"bytes"
+	"crypto"
+	"crypto/rsa"
 	"fmt"
 	"io"
+	"math/big"
 	"math/rand"
 	"net/http"
 	"net/http/httputil"
@@ -87,6 +91,13 @@ func addRoutes() {
 		io.ReadFull(r.Body, body)
 		w.Header().Set("X-Seen", r.Method+" "+r.RequestURI+" "+r.Header.Get("X-Sent"))
 		w.Write(body)
+	})
+	http.HandleFunc("/microseconds-to-verify", func(w http.ResponseWriter, _ *http.Request) {
+		key := &rsa.PublicKey{N: new(big.Int).SetBytes(bytes.Repeat([]byte{0xc5}, 256)), E: 65537}
+		began := time.Now()
+		if rsa.VerifyPKCS1v15(key, crypto.SHA256, make([]byte, 32), bytes.Repeat([]byte{0x3b}, 256)) != nil {
+			fmt.Fprint(w, time.Since(began).Microseconds())
+		}
 	})
 	http.HandleFunc("/crash", func(http.ResponseWriter, *http.Request) {
 		count.Add(1000)
