@@ -41,7 +41,7 @@ The price is that machines which really are so slow wait that long.
 
 ## Who votes
 
-Each tenant has one vote, so that one with many guests cannot lengthen the deadline of all. But a guest votes only while it is busy enough to fill windows, and [an attack](attacking-the-second-schedule.md#the-measured-deadline) showed
+Each tenant has one vote, so that one with many guests cannot lengthen the deadline of all. But a guest votes only while it is busy enough to fill windows, and [an attack](attacking-the-second-schedule.md#the-cluster-measures-its-deadline) showed
 that among quiet tenants one busy one is the median. We left that: to let quiet guests vote would pull the deadline down to what idle machines need, which is the cliff's side.
 
 ## Later: the spread, and not a multiple

@@ -1,6 +1,6 @@
 # The key on real machines
 
-The key attack was tuned in the simulator. On noisy virtual machines it heard nothing under the second schedule, and an hour of that would have "held" the claim. [timing.md](../docs/timing.md#on-separate-machines) has the results once it could hear.
+The key attack was tuned in the simulator. On noisy virtual machines it heard nothing under the second schedule, and an hour of that would have "held" the claim. [timing.md](../docs/timing.md) has the results once it could hear.
 
 ## Why it was deaf
 
