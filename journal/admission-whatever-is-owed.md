@@ -46,7 +46,7 @@ These went: the periods in debt, the cuts after late steps, the doubling of peri
 Smaller changes, each from one trace:
 
 - Under a steady load a queue must reach 512 ms, or stand for 2 s. An upgrade excuses one for 4 s. A cut leaves 85% of what the last seconds ran, unless the last cut has just failed.
-- A lull of 0.6 s between two generators ended strictness, and cost each guest 10 to 20 bits. It takes 0.9 s.
+- A lull of 0.6 s between two generators ended strictness, and cost each guest 10 to 20 bits. We made it 0.9 s, and took that back: in `one-batch-slows-a-guest-for-long`, retries a second apart then met a strict budget, and a guest that can run 2,000 a second served 460. The last two rows below were measured with 0.9 s.
 - Each burst that a cut guest was allowed cost about 15 bits. Its length is public, so the guest waits for it.
 - Only a sevenfold jump counted as a surge. After a fourfold one, SQLite paid 43 bits to climb the rungs.
 

@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kUsualDepth = 900ms;
 constexpr Duration kStrictDepth = 96ms;
 // So strictness is over when those who were refused come back after their Retry-After of a second.
-constexpr Duration kMostOffered = 900ms;
+constexpr Duration kMostOffered = 600ms;
 
 // The mean of any costs is at least three quarters of their lower quartile. So with this margin the
 // price refuses no steady load that the guest can run.

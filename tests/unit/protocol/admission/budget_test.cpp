@@ -74,21 +74,19 @@ TEST_F(Budget, IsStrictWithBurstsOnlyWhileMoreIsOfferedThanItsRate) {
   budget.cut(200, 128ms, now);
   now += 496ms;
   EXPECT_EQ(admitted_of(300), 21);
-  for (int count = 0; count < 2; ++count) {
-    now += 496ms;
-    EXPECT_EQ(admitted_of(50), 21);
-  }
+  now += 496ms;
+  EXPECT_EQ(admitted_of(50), 21);
   now += 496ms;
   EXPECT_EQ(admitted_of(50), 50);
 }
 
-TEST_F(Budget, StaysStrictThroughALullInAFloodButNotUntilItsRetryAfter) {
-  budget.cut(200, 128ms, now);
-  refused_in(1s, 8);
-  now += 800ms;
-  EXPECT_EQ(admitted_of(300), 21);
-  now += 1s;
-  EXPECT_EQ(admitted_of(150), 150);
+TEST_F(Budget, IsNotStrictWithRetriesThoughTheirBurstLeftAQueue) {
+  refused_in(400ms, 16);
+  budget.on_queue_stands(now - 400ms, now);
+  now += 240ms;
+  budget.on_queue_gone(now, now);
+  now += 760ms;
+  EXPECT_EQ(admitted_of(1000), 1000);
 }
 
 TEST_F(Budget, AfterItsOwnQueueAGuestIsGivenWhatItGotThrough) {
