@@ -85,6 +85,8 @@ The code and every check of it were written and run by models. Where an entry sa
 - [A restore guesses nothing](a-restore-guesses-nothing.md): what replaced the seeds of unfinished work, and the facts that a review and a rebuild now record.
 - [A cheaper archive, on by default](a-cheaper-archive.md): what its CPU went on, its allowance between real machines, and backups of any size.
 - [The archive in S3](the-archive-in-s3.md): a copy that no call waits for, and that therefore restores forks.
+- [Why a rebuild is safe](why-a-rebuild-is-safe.md)
+- [Keeping a host's snapshots sound](keeping-snapshots-sound.md)
 
 ## Placement and control
 

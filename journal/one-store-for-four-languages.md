@@ -67,3 +67,9 @@ Hono took 469,915 with `split(" ").map(Number)` and a spread, which is why the l
 A commit is one step. To keep to a slice it would have to be carried out in pieces, with its changed pages in the replica's state meanwhile.
 
 Nodes are split evenly and never merged, so keys that come in order leave pages half full, and a store from which most keys are deleted here and there stays large.
+
+## SQLite through a loss of power
+
+Killing processes leaves the page cache, so the ledger of `tests/sqlite` was also run on four virtual machines whose loss of power drops unsynced writes.
+While 16 clients paid, it was upgraded and crashed in both ways, and then all four machines lost their power together, three times. Its backup was restored on a fresh cluster, which lost its power as soon as `tercet restore` had returned.
+`PRAGMA integrity_check` passed after the upgrade and the crashes, after the three losses, and after the restore. Each of the 30,998 payments was there exactly once.

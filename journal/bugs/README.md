@@ -34,6 +34,8 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A bad request held a concurrent server](a-bad-request-held-a-go-server.md): other replies now wait for its handler. It still does if that handler waits before it crashes.
 - [A restore charged a timer's work twice](restore-charges-a-timer-twice.md): a rehearsal now finds what a timer's bytes are for. It still can if the timer's next call does not carry them.
 - [One host withheld a saved input](a-short-log-lost-a-payment.md): a recovery waited 20 ms for the seat that had it. It still can if an honest seat fails too, and no controller heard the gateway.
+- [A stop or a replacement lost replies to a change of gateway](a-replacement-lost-replies.md): the fence is now in etcd, and the seal comes last.
+- [Busy archivers stayed behind](busy-archivers-stayed-behind.md): three ways in which being late made them later.
 - [A stop trusted an archive that had rotted](a-stop-trusted-a-rotten-archive.md): archivers now reread their copy before hosts delete theirs.
 - [A call timed out because its result was parked](a-parked-result-timed-out.md): a result now stops its guest's clock, and so its later outputs and its backups.
 - [A liar stretched a gateway's failover](a-liar-stretched-a-failover.md): three waits added up, and a deaf gateway was missed late. It still can by doling out a long log.

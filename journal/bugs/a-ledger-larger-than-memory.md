@@ -74,6 +74,21 @@ A `scan` of 100,000 rows took 0.6 s in Rust, 1.7 s in Go and 13 s in JavaScript.
 
 ## What is not done
 
-A backup's file is built whole in memory, on a host and on a controller, so it stops at 4 GiB. The copy in S3 takes only files that never change. Both could carry the tree by `TreeCopy`.
+A backup's file is built whole in memory, on a host and on a controller, so it stops at 4 GiB. It could carry the tree by `TreeCopy`.
 
 Not measured: 5,000 payments a second beyond 2.3 GiB, any ledger of over 8.2 GiB, and whether a small guest's replies cost more than before. A neighbour's load on a disk was only simulated.
+
+## The stories under `--cold`
+
+Fifteen stories failed or hung when their guests had cold pages. In none was the product wrong.
+
+| stories | why |
+| --- | --- |
+| `learner-starves`, `learner-stalls`, `learners-unreachable`, `dawdling-learner`, `dawdling-racer` | Such a guest has four seats, so one loss needs no learner. The first now loses two, and the others keep three seats. |
+| `gateway-cut-from-the-spares`, `gateway-cut-from-one-seat`, `mended-gateway` | A gateway that reaches three of four seats keeps its guest. They now leave it two. |
+| `dawdling-host`, and the same with a deaf gateway | They began before the fourth seat was taken. |
+| `flip-before-a-write` | Its check restored a snapshot without the pages. |
+| `rot-in-turn` | A replica that reads a rotten page is rebuilt, by design. Odd seeds spare the pages, and allow no rebuild. |
+| `new-format`, `full-store`, `same-refusals` | The option overrode the quota or the speed that the story is about. |
+
+`sim.cold-stories` tells all that `tests/sim/cold_stories.txt` lists. The long attacks on keys were not run to their ends with it, and the control of `key-in-a-rush` fails there.
