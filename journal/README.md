@@ -46,6 +46,9 @@ The code and every check of it were written and run by models. Where an entry sa
 - [A deadline that wandered](a-deadline-that-wandered.md): it now grows only while budgets are being spent.
 - [Following the tail](following-the-tail.md): the second copy's 4.4 ms, one disk's stalls, and what did not help.
 - [The meter, turned on](the-meter.md): its prices, its rate, and what it replaced.
+- [The meter on noisy machines](the-meter-on-noisy-machines.md): wide bands, a wait that follows the need, and two new attacks.
+- [Details of the schedule](details-of-the-schedule.md): reasons that its pages leave out.
+- [Leak trials before the meter](earlier-leak-trials.md): every sender and channel, on separate machines.
 - [A meter that only counts](a-meter-that-only-counts.md): what one host can have told a guest.
 - [Work that outran its hosts](work-that-outran-its-hosts.md): a napping guest, snapshots that queued, and a 504 that showed a reset.
 - [A replacement could be seen](a-replacement-could-be-seen.md): no median moved, and the guest read 85% of the bits.
@@ -82,6 +85,8 @@ The code and every check of it were written and run by models. Where an entry sa
 - [A restore guesses nothing](a-restore-guesses-nothing.md): what replaced the seeds of unfinished work, and the facts that a review and a rebuild now record.
 - [A cheaper archive, on by default](a-cheaper-archive.md): what its CPU went on, its allowance between real machines, and backups of any size.
 - [The archive in S3](the-archive-in-s3.md): a copy that no call waits for, and that therefore restores forks.
+- [Why a rebuild is safe](why-a-rebuild-is-safe.md)
+- [Keeping a host's snapshots sound](keeping-snapshots-sound.md)
 
 ## Placement and control
 
@@ -130,6 +135,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [Small gains, not kept](small-gains-not-kept.md): link-time optimisation, allocators and prefetching, measured side by side.
 - [The build and the allocator](the-build-and-the-allocator.md): a huge page of code, and mimalloc for gateways alone.
 - [One budget for admission](one-budget-for-admission.md): one bucket with three rates, and what the leak meter made of an overload.
+- [Admission, whatever is owed](admission-whatever-is-owed.md): why the acquirer was refused, and a limit that grows when the hosts have room.
 - [Shedding by measured capacity](shedding-by-measured-capacity.md): slips say too little about an overload, so the gateway measures, and pays a slip for each cut.
 - [Refusing early](refusing-early.md): for a standing queue, and not for a slow network.
 - [epoll against io_uring](epoll-against-io-uring.md): three were built, and the plainest won.
@@ -137,6 +143,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [A gateway that is out of CPU](a-gateway-out-of-cpu.md): a storm of handshakes, and why a short queue costs throughput.
 - [A gateway that stalls](a-gateway-that-stalls.md): its own lateness no longer counts as slips, which did not shorten a quiet guest's waits.
 - [Checking the new promises from outside](checking-the-new-promises.md): one defect, two wrong rules, and why three bounds on time fail on a busy machine.
+- [Checking the promises where features meet](checking-where-features-meet.md): every command against every failure, and a roll under clients of every habit, found two bugs.
 - [Fair shares of a gateway](fair-shares-of-a-gateway.md): a line for each guest replaced working out who is to blame.
 - [Client threads](client-threads.md): connections belong to threads and guests do not, and the threads meet once a tick.
 - [Ending a flood](ending-a-flood.md): a refusal costs as much as a reply, and the queue moved to where nobody saw it.
