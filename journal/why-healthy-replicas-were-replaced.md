@@ -18,7 +18,7 @@ The logs show 96 in the five minutes, with the reason for each.
 - **Slow.** Most were on four single hosts, in two episodes of some seconds. Their CPU was as usual, and their machines' other hosts kept up. Nothing was recorded of their disks or of lost packets, so **the cause is not known**.
 - **Zones.** In 13 of the 16, a standby in the wrong zone had taken a seat, and a healthy seat then had to move. Four seats should have ended that, since the next standby goes to the empty zone. But the search for such moves did not wait for it: it named a learner, which threw the standby's build away and moved a healthy seat. It now leaves a guest alone while its seats are changing (`FourSeats.ALostOneIsBuiltAgainBeforeAnySeatMovesForAZone`).
 
-So the mend removes about 13 of 96, by reasoning. We also considered a longer wait before a slow seat is swapped, 10 s for 3. It would not have kept those that fell 1.6 s behind, and it leaves a guest's timing to one host for longer.
+So the mend removes at most 13 of 96, by reasoning. A move might still begin in the moment between a retirement and the next standby. We could not show that in a test, and left it. We also considered a longer wait before a slow seat is swapped, 10 s for 3. It would not have kept those that fell 1.6 s behind, and it leaves a guest's timing to one host for longer.
 
 A later run of 60 hosts with that mend replaced no healthy replica in 200 s without faults, and 31 of 600 with them. Nearly all were moves back to a zone whose lost machine had returned. Without that machine the zone had 12 hosts, and so only 216 pairs with a zone of 18, for 200 guests. Many seats therefore had to go elsewhere first. The whole fleet has no such shortage.
 

@@ -4,7 +4,6 @@
 
 #include "common/base/probe.h"
 #include "common/model/seat_change.h"
-#include "controller/policy/standby_policy.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -67,18 +66,15 @@ bool Defragmenter::may_separate(const placement::Move& move) const {
   const auto was_put_there = [this](GuestId id) {
     return state_.find(id)->is_where_the_operator_put_it();
   };
-  // A move would throw away a fourth replica that is being built.
-  const Guest& guest = *state_.find(move.guest);
-  if (pending_change(guest.assignment())) return false;
+  // A move would throw away a fourth replica that is being built, which may itself add the zone.
+  if (pending_change(state_.find(move.guest)->assignment())) return false;
   const bool shares_a_zone =
       count_zone_sharers(state_.fleet(), {move.guest, move.from}, move.from) > 0;
-  // One that is about to be built adds the missing zone by itself.
-  if (shares_a_zone && should_add_standby(state_.observe(health_), guest)) return false;
   return is_movable(move.guest) &&
          (shares_a_zone
               ? !was_put_there(move.guest) || state_.fleet().zones_present() >= kSeats
               : std::ranges::none_of(state_.fleet().host(move.from).guests, was_put_there)) &&
-         health_.suspicion(move.to, guest.tenant(), context_.loop.now()) ==
+         health_.suspicion(move.to, state_.find(move.guest)->tenant(), context_.loop.now()) ==
              Health::Suspicion::kNone;
 }
 
