@@ -10,6 +10,11 @@ It then heard of the new revision. But it took one up only while it had a runnin
 A host that has not loaded its module when a later revision comes now loads the new one instead, as it would after a restart. A download in progress is dropped, because its import is bound to the old settings, and the gateway orders it again.
 The story `upgrade-lost-module` failed in 9 of 30 seeds before, and in none of 100 after.
 
+## A later seed: a reset forgot a slow seat
+
+Fresh seeds then found 8101060 of `--large --zones`, where a seat voted before it had what was answered while it was away. After a planned move, a seat that has yet to join the new gateway is presumed to vote, and so is one whose link has just been reset. With three seats the two cannot meet. With four, the second presumption overwrote the first.
+So the guest paused although three of its seats were alive, and the forgotten seat was later admitted by its old target. Nothing was lost. The presumptions now add up, and end at the earlier of their limits (`four-seats-lose-a-host-in-a-move`).
+
 ## The simulator's own mistakes
 
 | seeds | cause | now |

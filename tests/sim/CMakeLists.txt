@@ -63,7 +63,7 @@ foreach(story four-seats-lose-a-host four-seats-lose-a-zone four-seats-lose-thre
 endforeach()
 add_test(NAME sim.key-after-a-drifting-sleep
          COMMAND simulate --story key-after-a-drifting-sleep --seeds 10)
-foreach(story upgrade-lost-module slow-suppliers)
+foreach(story upgrade-lost-module slow-suppliers four-seats-lose-a-host-in-a-move)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 30)
 endforeach()
 add_test(NAME sim.flood-on-slow-disks COMMAND simulate --story flood-on-slow-disks --seeds 6)

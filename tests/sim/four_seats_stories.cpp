@@ -129,6 +129,31 @@ uint64_t four_seats_lose_a_zone(uint64_t seed, bool tracing) {
   return conclude(run, nemesis);
 }
 
+uint64_t four_seats_lose_a_host_in_a_move(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_setup_of_four_seats(seed, kMostSeats, /*has_zones=*/false));
+  Nemesis nemesis(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  await_fourth_seat(run, guest);
+  warm_up(run);
+  run.await("the clients", 20s, [&] { return run.clients.idle(); });
+  run.pass(1s);
+  const Assignment before = run.census.find(guest)->assignment;
+  // The two that stay well must not be zone mates.
+  Machine& lost = await_fourth_seat(run, guest);
+  std::vector<Machine*> others = seats_of(run, guest);
+  std::erase(others, &lost);
+
+  nemesis.retire(run.fleet.named(before.gateway.value), kForGood);
+  const auto has_moved = [&] { return run.census.find(guest)->assignment.epoch > before.epoch; };
+  if (!run.world.scheduler.run_until(has_moved, 2s)) run.narration.violation("it did not move");
+  nemesis.pause(*others.front(), 600ms);
+  run.pass(100ms);
+  nemesis.kill(lost, kForGood);
+  run.pass(50ms);
+  expect_replies(run, "a reply with one seat slow and one lost", 300ms);
+  return conclude(run, nemesis);
+}
+
 uint64_t four_seats_lose_three(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_setup_of_four_seats(seed, 7 + seed % 3, seed % 2 == 0));
   Nemesis nemesis(run);

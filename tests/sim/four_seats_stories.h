@@ -14,5 +14,7 @@ uint64_t four_seats_lose_a_host(uint64_t seed, bool tracing);
 uint64_t four_seats_lose_a_zone(uint64_t seed, bool tracing);
 // Two or three seats are lost at once, and the gateway stays.
 uint64_t four_seats_lose_three(uint64_t seed, bool tracing);
+// One seat is slow to join a new gateway after a planned move, and another's host dies meanwhile.
+uint64_t four_seats_lose_a_host_in_a_move(uint64_t seed, bool tracing);
 
 }  // namespace tercet::sim

@@ -649,6 +649,7 @@ constexpr std::array kStories = {
     Story{"four-seats", 0, four_seats_among_faults},
     Story{"four-seats-lose-a-host", 0, four_seats_lose_a_host},
     Story{"four-seats-lose-a-zone", 0, four_seats_lose_a_zone},
+    Story{"four-seats-lose-a-host-in-a-move", 0, four_seats_lose_a_host_in_a_move},
     Story{"four-seats-lose-three", 0, four_seats_lose_three},
     Story{"lost-files", 0, lost_files},
     Story{"weeks", 0, weeks},

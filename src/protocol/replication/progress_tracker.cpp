@@ -119,9 +119,11 @@ Slots ProgressTracker::admitted() const {
   return slots_where([&](Slot slot) { return replicators_[slot] && (*this)[slot].is_admitted(); });
 }
 
+// With four seats, one's link may be reset while another is still presumed from a handover. That
+// one stays so, and neither has longer than it would have had alone.
 void ProgressTracker::presume_voting(Slots seats, RealTime since) {
-  presumed_ = seats;
-  presumed_since_ = since;
+  presumed_since_ = presumed_.any() ? std::min(presumed_since_, since) : since;
+  presumed_ |= seats;
 }
 
 bool ProgressTracker::stop_presuming(Slot slot) {
