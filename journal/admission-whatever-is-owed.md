@@ -46,7 +46,7 @@ These went: the periods in debt, the cuts after late steps, the doubling of peri
 Smaller changes, each from one trace:
 
 - Under a steady load a queue must reach 512 ms, or stand for 2 s. An upgrade excuses one for 4 s. A cut leaves 85% of what the last seconds ran, unless the last cut has just failed.
-- A lull of 0.6 s between two generators ended strictness, and cost each guest 10 to 20 bits. We made it 0.9 s, and took that back: in `one-batch-slows-a-guest-for-long`, retries a second apart then met a strict budget, and a guest that can run 2,000 a second served 460. The last two rows below were measured with 0.9 s.
+- A lull of 0.6 s between two generators ended strictness, and cost each guest 10 to 20 bits. We made it 0.9 s, and took that back: in `one-batch-slows-a-guest-for-long`, retries a second apart then met a strict budget, and a guest that can run 2,000 a second served 460. The last row below was measured with 0.9 s.
 - Each burst that a cut guest was allowed cost about 15 bits. Its length is public, so the guest waits for it.
 - Only a sevenfold jump counted as a surge. After a fourfold one, SQLite paid 43 bits to climb the rungs.
 
@@ -54,11 +54,11 @@ Smaller changes, each from one trace:
 
 | | before | after |
 | --- | --- | --- |
-| Acquirer, Go, 200 a second | 617 of the upgrade's 1,083 refused | It passed. |
+| Acquirer, Go, 200 a second | 617 of the upgrade's 1,083 refused | It passed twice. |
 | Acquirer, TypeScript, 100 and 150 | | The upgrade refused none. At 150 the hosts were full, and it was cut later. |
-| SQLite, Go and JavaScript, of what their clocks allow | | 72%, 58 to 70% and 64%, with full hosts |
-| `overload-makes-all-wait` | The core 54% busy, p99 4.7 s | 71% and 5.0 s, so it still fails |
-| The same with a client on raw sockets | | 90 to 96%, and 1.0 to 2.1 s |
+| SQLite, Go and JavaScript, of what their clocks allow | | 57 to 72%, 58 to 70% and 64%, with full hosts |
+| `overload-makes-all-wait` | The core 54% busy, p99 4.7 s | 70 to 71% and 3.7 to 5.0 s, so it still fails |
+| The same with a client on raw sockets | | 90 to 95%, and 1.0 to 1.8 s |
 
 Twice a guest was lifted at over 80 bits. Its wait was waived, and one late step of 14 bits then spent its meter.
 

@@ -1,5 +1,5 @@
 // A whole Schedule, in front of hosts that are only a queue with a speed.
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <random>
@@ -132,6 +132,16 @@ TEST_F(Overload, FollowsACapacityThatFallsAndRises) {
   EXPECT_LT(run(30s, 2, 0.5).p99, 250ms);
   run(40s, 2);
   EXPECT_GT(run(30s, 2).served, 0.8);
+}
+
+// An open bug, so the p99 is expected to fail. This test fails once the bug is gone.
+TEST_F(Overload, OpenBugAnswersPromptlyAfterALullInAFlood) {
+  static constexpr Duration kLongestP99 = 250ms;
+  run(30s, 3);
+  run(700ms, 1e-9);
+  const Outcome after = run(10s, 3);
+  ASSERT_GT(after.served, 0.7);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(after.p99, kLongestP99), "kLongestP99");
 }
 
 class OverloadAt : public Overload, public testing::WithParamInterface<double> {};
