@@ -20,7 +20,7 @@ So the guest paused although three of its seats were alive, and the forgotten se
 | seeds | cause | now |
 | --- | --- | --- |
 | 39 never started | Five hosts on four machines were dealt to zones as 3, 1 and 1. Two guests would then share both lone hosts, so the second was rightly refused. | Each machine joins the zone that has the fewest hosts. |
-| 1022475 of `--large` failed the control of `noisy-neighbour` | The slow hosts did move a median, from 605 to 640 ms. But the guest was busy until 641, and in later rounds its rung left time for them. | All three runs begin with one more round of noise, which finds the guest idle. |
+| 1022475 of `--large` failed the control of `noisy-neighbour` | The slow hosts did move a median, from 605 to 640 ms. But the guest was busy until 641, and in later rounds its rung left time for them. | All three runs begin with one more round of noise, which finds the guest idle. At first that round still had background traffic, and 9304979 failed in the same way. |
 | About one in 100,000, [seen earlier](a-last-sweep.md) | The order to undo a drain was lost, in a cluster that needs every host. | It is repeated 5 s after the healing, only if the other hosts are too few for the placement rule. |
 | 6401902 of `--zones`, in `slow-request` | A reserve won its race from another zone, since the lost seat's had no second host. The move back to three zones was counted as a needless learner. | One such move is allowed, only after such a race. |
 | A sixth of `many-tenants --large --zones` | The check compared lists of hosts in order, and the status names a fourth seat last. | It compares them in any order. |

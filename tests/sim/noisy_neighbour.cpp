@@ -101,7 +101,7 @@ Observed observe_beside(size_t noisy_hosts, Calls calls, Victim victim, uint64_t
       if (seats.size() == kMostSeats) nemesis.pause(*seats[2], 90ms);
     }
     const Duration calm = run.random.spread(100ms, 1s);
-    run.send_traffic(calm);
+    if (round > 0) run.send_traffic(calm);
     run.pass(calm);
   }
   const Observed observed = collect(run, guest, noisy_hosts);
