@@ -21,6 +21,8 @@ The verdict is kept only in memory. To mark a file as damaged in the catalog wou
 A large ledger takes minutes to reread, so that happens before the fence, while it serves. A small guest is fenced at once, as before.
 A guest whose gateway cannot recover its log used to be stopped with no question. It is now refused if an archiver finds damage and none has a sound copy.
 
+Under load, one test then waited for ever. An archiver asked for a new snapshot only in its answer to an entry, so rot in an idle guest's pages was found but not mended. It now asks at once. The story is `idle-archive-rots`.
+
 ## What stands
 
 Rot that comes after the stop cannot be mended, since the hosts' copies are gone. That is what three archivers, or S3, are for.

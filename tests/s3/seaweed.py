@@ -54,7 +54,13 @@ class Store:
 def start_store(test):
     os.environ.update(AWS_ACCESS_KEY_ID=ACCESS_KEY, AWS_SECRET_ACCESS_KEY=SECRET_KEY, AWS_SESSION_TOKEN="",
                       no_proxy="127.0.0.1")
-    store = Store(pathlib.Path(test.enterContext(tempfile.TemporaryDirectory())))
-    test.addCleanup(store.close)
-    wait_until("the bucket is made", lambda: store.curl("", "--request", "PUT").returncode == 0)
-    return store
+    # It binds its ports over some seconds, and exits if another process has taken one meanwhile.
+    for _ in range(3):
+        folder = pathlib.Path(test.enterContext(tempfile.TemporaryDirectory()))
+        store = Store(folder)
+        test.addCleanup(store.close)
+        wait_until("the bucket is made", lambda new=store:
+                   new.process.poll() is not None or new.curl("", "--request", "PUT").returncode == 0)
+        if store.process.poll() is None:
+            return store
+    raise AssertionError(f"SeaweedFS does not start: {[log.read_text()[:2000] for log in folder.glob('*.FATAL')]}")

@@ -189,6 +189,7 @@ foreach(story site-lost fork-reviewed original-cut-off restores-race stop-and-re
               archive-rots-before-a-stop replacement-disturbed stop-meets-a-new-gateway)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 50)
 endforeach()
+add_test(NAME sim.stop-finds-no-gateway COMMAND simulate --story stop-finds-no-gateway --seeds 20)
 add_test(NAME sim.busy-archiver COMMAND simulate --story busy-archiver --seeds 6)
 add_test(NAME sim.archived COMMAND simulate --archived --seeds 100)
 add_test(NAME sim.listen-new-settings COMMAND simulate --listen --story new-settings --seeds 50)
@@ -201,7 +202,7 @@ endforeach()
 add_test(NAME sim.cold-stories
          COMMAND xargs --verbose --max-args=1 --arg-file=${CMAKE_CURRENT_SOURCE_DIR}/cold_stories.txt
                  $<TARGET_FILE:simulate> --cold --first 1 --seeds 2 --story)
-foreach(story cold-pages-rot-in-turn cold-pages-rot-everywhere)
+foreach(story cold-pages-rot-in-turn cold-pages-rot-everywhere idle-archive-rots)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 30)
 endforeach()
 add_test(NAME sim.crypto COMMAND simulate --crypto --seeds 30)

@@ -421,6 +421,22 @@ uint64_t stop_meets_a_new_gateway(uint64_t seed, bool tracing) {
   return story.finish();
 }
 
+uint64_t stop_finds_no_gateway(uint64_t seed, bool tracing) {
+  ArchiveStory story(seed, tracing, draw_archived_setup(seed));
+  Simulation& run = story.run;
+  run.fleet.stop_recording();
+  story.shoppers.order(60, 3s);
+  run.pass(1s);
+  for (Machine* archiver : story.archivers) story.later.kill(*archiver, 3s);
+  run.pass(2s);
+  for (const Role role : {Role::kGateway, Role::kController}) {
+    for (Machine* node : run.fleet.with_role(role))
+      story.later.kill(*node, role == Role::kGateway ? 20s : 1s);
+  }
+  story.stop_and_continue();
+  return story.finish();
+}
+
 uint64_t replacement_is_disturbed(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_archived_setup(seed);
   setup.fleet.controllers = 3;

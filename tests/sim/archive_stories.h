@@ -28,6 +28,8 @@ uint64_t one_archiver_is_lost(uint64_t seed, bool tracing);
 uint64_t archive_rots(uint64_t seed, bool tracing);
 // Every gateway dies while a stop waits for archivers that are behind.
 uint64_t stop_meets_a_new_gateway(uint64_t seed, bool tracing);
+// The same, but they have died before a new leader is asked for the stop.
+uint64_t stop_finds_no_gateway(uint64_t seed, bool tracing);
 // The gateway dies during a `restore --replace`, and the next cannot hear the archivers.
 uint64_t replacement_is_disturbed(uint64_t seed, bool tracing);
 // An archiver whose feed or whose snapshots are slow fetches none of them twice.

@@ -86,6 +86,24 @@ uint64_t cold_pages_rot_in_turn(uint64_t seed, bool tracing) {
   return conclude(run, nemesis);
 }
 
+uint64_t idle_archive_rots(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_cold_setup(seed);
+  setup.fleet.archivers = 1;
+  setup.fleet.archiver.snapshots.longest_replay = 100ms;
+  setup.fleet.gateway.checkpoint_ages = {100ms, 0ms};
+  Simulation run(seed, tracing, setup);
+  Machine& machine = *run.fleet.with_role(Role::kArchiver).front();
+  const auto& counters = dynamic_cast<const ArchiverNode&>(*machine.node).archiver().counters();
+  work_and_rest(run);
+  run.pass(60s);
+  const uint64_t stored = counters.snapshots_stored;
+  const std::string name = name_of_pages(run.census.guests().begin()->first);
+  machine.disk.rot(name, 0, machine.disk.image().at(name).size());
+  run.await("the archiver to fetch the pages again", kTimeToMendColdPages,
+            [&] { return counters.snapshots_stored > stored; });
+  return run.narration.fingerprint();
+}
+
 uint64_t cold_pages_rot_everywhere(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_cold_setup(seed);
   setup.fleet.hosts = 3;

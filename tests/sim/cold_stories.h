@@ -9,5 +9,7 @@ namespace tercet::sim {
 uint64_t cold_pages_rot_in_turn(uint64_t seed, bool tracing);
 // All seats' files rot at once, each in other pages, perhaps while the power is off.
 uint64_t cold_pages_rot_everywhere(uint64_t seed, bool tracing);
+// The archiver's pages rot while the guest is idle, and are mended all the same.
+uint64_t idle_archive_rots(uint64_t seed, bool tracing);
 
 }  // namespace tercet::sim

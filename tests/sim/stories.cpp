@@ -728,6 +728,8 @@ constexpr std::array kStories = {
     Story{"archive-rots", 0, archive_rots},
     Story{"replacement-disturbed", 0, replacement_is_disturbed},
     Story{"stop-meets-a-new-gateway", 0, stop_meets_a_new_gateway},
+    Story{"stop-finds-no-gateway", 0, stop_finds_no_gateway},
+    Story{"idle-archive-rots", 0, idle_archive_rots},
     Story{"busy-archiver", 0, busy_archiver_catches_up},
     Story{"archive-rots-before-a-stop", 0, archive_rots_before_a_stop},
     Story{"many-tenants", 0, many_tenants},

@@ -19,7 +19,8 @@ Archiver::Archiver(cluster::Context context, std::string id, std::unique_ptr<Arc
       options_(std::move(options)),
       store_(std::move(store)),
       modules_(context_.loop, *store_, std::bind_front(&cluster::ModuleFetcher::fetch, &fetcher_)),
-      cold_(context_.loop, *store_, options_.cold_cache),
+      cold_(context_.loop, *store_, options_.cold_cache,
+            [this](GuestId succession) { feeds_.report_soon(succession); }),
       verifier_(context_.loop, *store_, modules_, cold_,
                 [this](GuestId succession, const std::string& message) {
                   context_.log(message);

@@ -26,7 +26,8 @@ std::shared_ptr<cold::PageFile> archived_page_file(Disk& disk, const Secret& key
   return std::make_shared<cold::PageFile>(open, limits);
 }
 
-ColdArchive::ColdArchive(Loop& loop, ArchiveStore& store, cold::CacheLimits limits)
+ColdArchive::ColdArchive(Loop& loop, ArchiveStore& store, cold::CacheLimits limits,
+                         const std::function<void(GuestId)>& on_damage)
     : loop_(loop),
       store_(store),
       limits_(limits),
@@ -41,7 +42,11 @@ ColdArchive::ColdArchive(Loop& loop, ArchiveStore& store, cold::CacheLimits limi
                    [this](GuestId id) { return entries_.contains(id) ? &shelf_of(id) : nullptr; },
                .connect_to_giver = [](GuestId, size_t) { return std::nullopt; },
                .count_log_syncs = [this] { return store_.last_block(); },
-               .on_damage = [this](GuestId id) { entry_of(id).wants_fetch = true; },
+               .on_damage =
+                   [this, on_damage](GuestId id) {
+                     want_fetch(id);
+                     on_damage(id);
+                   },
                .on_disk_failure = [this](const Error& error) { store_.give_up(error); }}),
       timer_(loop.make_timer([this] { do_housekeeping(); })) {
   for (const auto& [succession, root] : roots_in_catalog()) {

@@ -18,8 +18,9 @@ std::shared_ptr<cold::PageFile> archived_page_file(Disk& disk, const Secret& key
 
 class ColdArchive {
  public:
-  // Blocks.
-  ColdArchive(Loop& loop, ArchiveStore& store, cold::CacheLimits limits);
+  // Blocks. `on_damage` is given a succession for which wants_fetch() has become true.
+  ColdArchive(Loop& loop, ArchiveStore& store, cold::CacheLimits limits,
+              const std::function<void(GuestId)>& on_damage);
 
   host::ColdShelf& shelf_of(GuestId succession) { return entry_of(succession).shelf; }
   // Requires: the catalog names that root, or it is zero.

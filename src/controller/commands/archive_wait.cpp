@@ -52,7 +52,9 @@ void ArchiveWait::ask() {
   if (!guest || !(is_needed(*guest) || is_halted(*guest))) return finish(End::kNoLog);
   const RealTime now = context_.loop.now();
   had_log_ |= gateway_saves(*guest);
-  const bool has_no_log = is_halted(*guest) || (!had_log_ && now - began_ > kTimeToRecoverLog);
+  // Only a gateway that has tried can tell that the log is out of reach.
+  const bool has_no_log =
+      is_halted(*guest) || (!had_log_ && guest->report && now - began_ > kTimeToRecoverLog);
   using enum archive::CopyState;
   const bool has_heard_most =
       copies_.size() >= archive_quorum(guest->assignment().archivers.size());
