@@ -387,6 +387,28 @@ def two_unequal_proposals_decide(record):
                           {"host": "h2", "time_ns": batch["time_ns"] + 1}]
 
 
+def _propose_of_four(batch, *offsets):
+    batch["proposals"] = [{"host": f"h{number}", "time_ns": batch["time_ns"] + offset}
+                          for number, offset in enumerate(offsets)]
+
+
+@forges("median")
+def the_earliest_of_four_decides(record):
+    _propose_of_four(_batch(record)["batches"][1], 0, 1, 2, 3)
+
+
+@forges("median")
+def the_latest_of_four_decides(record):
+    previous, batch = _batch(record)["batches"][:2]
+    batch.update(batch=previous["batch"] + 1, time_ns=previous["time_ns"] + 10)
+    _propose_of_four(batch, -3, -2, -1, 0)
+
+
+@forges("median")
+def the_first_batch_of_a_sample_is_later_than_all_four_proposals(record):
+    _propose_of_four(_batch(record)["batches"][0], -4, -3, -2, -1)
+
+
 @forges("decided-once")
 def a_batch_is_decided_anew(record):
     batches = _batch(record)["batches"]

@@ -303,19 +303,30 @@ def failure_during_replacement(faults):
 
 
 def lost_learner(how, faults):
-    """A learner fails while it is being built, and is needed to end a pause. Four seats need none."""
-    name = "large" if faults.guests["large"]["seats"] == 3 else "busy"
+    """A learner of 32 MiB fails while it is being built, and is needed to end a pause.
 
+    Its guest is new and not busy, for one with four seats would need no learner.
+    """
     def learner():
         now = faults.cluster.manage(f"/v1/guests/{name}") or {"replicas": []}
         return next((each["host"] for each in now["replicas"] if each["learner"]), None)
 
-    faults.kill(faults.seat(faults.guests[name]))
-    if host := wait_for(learner, 5, every=0.002):
+    def whole():
+        guest = faults.cluster.manage(f"/v1/guests/{name}")
+        return guest and is_whole(guest) and guest
+
+    def catch_a_learner():
+        faults.heal()
+        faults.kill(faults.seat(lifetime.await_recovery(faults, whole)))
+        return wait_for(learner, 5, every=0.002)
+
+    with sharing.lodgers(faults, 1, rate=100, state_mib=32) as [name]:
+        host = lifetime.await_recovery(faults, catch_a_learner)
         _strike(faults, host, how)
         with faults.claim("gives_up", [name]):
             wait_for(lambda: learner() != host, 10)
         faults.linger(1)
+        faults.heal()
 
 
 def planned_handover(faults):

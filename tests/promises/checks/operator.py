@@ -37,7 +37,7 @@ def decisions(record):
     for sample in record.events["decisions"]:
         name = sample["guest"]
         for batch in sample["batches"]:
-            if not _is_median(batch, decided.get((name, batch["batch"] - 1), batch)):
+            if not _is_median(batch, decided.get((name, batch["batch"] - 1))):
                 yield "median", f"{name}: {batch}"
             if batch["time_ns"] < batch["anchor_ns"]:
                 yield "not-before-anchor", f"{name}: {batch}"
@@ -52,15 +52,18 @@ def decisions(record):
 def _is_median(batch, previous):
     """Of three hosts' proposals, or of two that are equal.
 
-    With four seats the earliest three may change, so a median may be raised to the previous time.
+    Of four proposals, any one may have come after the decision. Other seats may have decided the
+    previous batch, so a median may be raised to its time.
     """
     by_host = {each["host"]: each["time_ns"] for each in batch["proposals"]}
     times = sorted(time for time in by_host.values() if time is not None)
     time = batch["time_ns"]
     medians = times[:1] if len(times) == 2 and times[0] == times[1] else times[1:-1]
-    if len(by_host) == 4:
-        return any(time == max(median, previous["time_ns"]) for median in medians)
-    return medians == [time]
+    if len(by_host) < 4:
+        return medians == [time]
+    # A seat's proposals never fall, so one of three is no earlier than a time that was not sampled.
+    is_raised = time == previous["time_ns"] if previous else len(times) < 3 or time <= times[-1]
+    return time in medians or bool(medians and time > medians[0] and is_raised)
 
 
 def stopped_guests_leave_nothing(record):
