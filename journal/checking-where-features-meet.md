@@ -27,6 +27,8 @@ The roll from the last release ran under `tercet bench`, whose clients have few 
 - `copy-has-keys` wanted the same clock reading from a copy that carried out an input which was saved but unanswered at the backup. Only that field may now differ, and only for such inputs.
 - A call to a guest that is stopped ends after 2 s as "not carried out", as documented. The rule now demands that this is true, and that the callee was away.
 - `two-move-the-median` dated the stall from before the two faults were injected, which took 100 ms on a busy machine.
+  It also failed once at a load average of 271. Its probe's grace is 152 ms plus its rung's wait, and the delay is 200 ms, so one slip just before the fault rightly hides it. The short run now uses a probe with `--release at-once`, whose grace is fixed, and judges every request. The long run has both.
+- The last reading of the markers took 16 at a time, for 90 s at most. A guest that owed 77 bits waited 512 ms for each, so the reading was cut off and `answered` blamed requests that were 0.1 s old. It now takes 128 at a time.
 
 ## Earlier long runs
 

@@ -97,9 +97,10 @@ def _slow_two_hosts_of(name, how, faults):
         more_grace = WAITS_MS[guest["rung"]] / 1000
         faults.pause(*faults.cluster.controllers)
         window.update(slowed=monotonic(), offered=0.025 + 0.008 + more_grace)
-        if how == "network":
-            window["stall"] = 0.2 + 2 * more_grace
-            window["delay_ms"] = 1000 * window["stall"]
+        if how != "pause":
+            window["delay_ms"] = 200 + 2000 * more_grace
+            if how == "network":
+                window["stall"] = window["delay_ms"] / 1000
             faults.inject_directly(*hosts, delay_ms=window["delay_ms"])
             window["slowed"] = monotonic()  # On a busy machine, the two orders take 100 ms.
             faults.linger(2)
@@ -125,9 +126,13 @@ def two_slow_hosts(how, faults):
     """If this moved nothing, the delivery time would not be the hosts' median at all.
 
     A guest that owes 16 bits has a grace of 2 s. So the probe is new, and has a long deadline.
+    Even so, a busy machine can make it slip just before the fault, and its grace then covers that.
+    With `--release at-once` the grace never changes, so all of the delay is judged on any machine.
     """
     async def play():
-        async with aimed.own_probe(faults, "moved", "--deadline=76ms") as client:
+        probe = aimed.own_probe(faults, "moved", release=how) if how == "at-once" else \
+            aimed.own_probe(faults, "moved", "--deadline=76ms")
+        async with probe as client:
             aimed.once_whole(faults, client)
             driving = asyncio.create_task(
                 asyncio.to_thread(_slow_two_hosts_of, client.guest.name, how, faults))
@@ -418,7 +423,7 @@ AS_STARTED = {
     **_each(one_gateway, "kill", "pause", "terminate", *CUTS),
     **_each(one_machine, "kill", "pause"),
     **_each(one_slow_host, *SLOWDOWNS),
-    **_each(two_slow_hosts, "network", "pause"),
+    **_each(two_slow_hosts, "network", "pause", "at-once"),
     **_each(aimed.after_sealing, *aimed.VICTIMS),
     **_each(door.owner_lost, "kill", "pause"),
     **_each(lifetime.upgrade, *lifetime.VICTIMS),
@@ -469,7 +474,7 @@ LAST = {
 }
 ALL = AS_STARTED | GROWING | LAST
 SHORT = ["one_slow_host:cpu", "one_host:kill", "one_gateway:pause", "flipped_bit:idle",
-         "stranded", "amnesia:old", "blackout:wiped", "two_slow_hosts:network", "slow_syncs",
+         "stranded", "amnesia:old", "blackout:wiped", "two_slow_hosts:at-once", "slow_syncs",
          "after_sealing:two-seats", "overload", "one_wrong_calendar:ahead", "owner_lost:kill",
          "upgrade:gateway", "restore:quiet", "flipped_log", "restore_unfinished:given",
          "restart_on_crash:gateway", "ladder", "four_seats_stranded", "clients_give_up:two-seats"]

@@ -159,7 +159,7 @@ class Payments(Workload):
             while accounts:
                 await self.ask(self.client.make(self.key(), "GET", f"/balance/{accounts.pop()}"))
 
-        await asyncio.gather(*(read_accounts() for _ in range(16)))
+        await asyncio.gather(*(read_accounts() for _ in range(128)))
         await self.ask(self.client.make(self.key(), "GET", "/total"))
 
 
