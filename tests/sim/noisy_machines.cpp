@@ -74,7 +74,9 @@ uint64_t noisy_machines(uint64_t seed, bool tracing, Duration length) {
     report = run.report_of(rig.receiver()).value();
     longest_wait = std::max(longest_wait, wait_on(Timing{}, report.leak.value.rung));
   }
-  run.await("every reply", 10s, [&] { return latencies.size() == asked; });
+  if (!run.world.scheduler.run_until([&] { return latencies.size() == asked; }, 10s)) {
+    run.narration.violation("an honest guest's request is never answered");
+  }
 
   std::ranges::sort(latencies);
   const auto slow = latencies.end() - std::ranges::upper_bound(latencies, Duration(500ms));
