@@ -63,12 +63,13 @@ foreach(story four-seats-lose-a-host four-seats-lose-a-zone four-seats-lose-thre
 endforeach()
 add_test(NAME sim.key-after-a-drifting-sleep
          COMMAND simulate --story key-after-a-drifting-sleep --seeds 10)
-foreach(story upgrade-lost-module slow-suppliers)
+foreach(story upgrade-lost-module slow-suppliers four-seats-lose-a-host-in-a-move)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 30)
 endforeach()
 add_test(NAME sim.flood-on-slow-disks COMMAND simulate --story flood-on-slow-disks --seeds 6)
 add_test(NAME sim.zones COMMAND simulate --large --zones --first 2000170 --seeds 50)
 add_test(NAME sim.zones-many-tenants COMMAND simulate --large --zones --story many-tenants --seeds 20)
+add_test(NAME sim.zones-after-a-race COMMAND simulate --zones --first 6401902 --seeds 1)
 # In this one the guest is busy for as long as its first median is moved, unless it starts idle.
 add_test(NAME sim.busy-guest-hides-a-median COMMAND simulate --large --first 1022475 --seeds 1)
 add_test(NAME sim.four-seats COMMAND simulate --story four-seats --seeds 300)
@@ -189,6 +190,7 @@ foreach(story site-lost fork-reviewed original-cut-off restores-race stop-and-re
               archive-rots-before-a-stop replacement-disturbed stop-meets-a-new-gateway)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 50)
 endforeach()
+add_test(NAME sim.stop-finds-no-gateway COMMAND simulate --story stop-finds-no-gateway --seeds 20)
 add_test(NAME sim.busy-archiver COMMAND simulate --story busy-archiver --seeds 6)
 add_test(NAME sim.archived COMMAND simulate --archived --seeds 100)
 add_test(NAME sim.listen-new-settings COMMAND simulate --listen --story new-settings --seeds 50)
@@ -201,7 +203,7 @@ endforeach()
 add_test(NAME sim.cold-stories
          COMMAND xargs --verbose --max-args=1 --arg-file=${CMAKE_CURRENT_SOURCE_DIR}/cold_stories.txt
                  $<TARGET_FILE:simulate> --cold --first 1 --seeds 2 --story)
-foreach(story cold-pages-rot-in-turn cold-pages-rot-everywhere)
+foreach(story cold-pages-rot-in-turn cold-pages-rot-everywhere idle-archive-rots)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 30)
 endforeach()
 add_test(NAME sim.crypto COMMAND simulate --crypto --seeds 30)
