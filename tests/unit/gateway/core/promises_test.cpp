@@ -11,10 +11,12 @@ class Promises : public Stage, public testing::WithParamInterface<ReleaseRule> {
  protected:
   Promises() { spec.timing.release = GetParam(); }
 
-  // Two hosts are still slow. Only a rung that covers them may put a batch back on its anchor.
+  // Two hosts are still slow. Only a rung that covers them may give a batch its earliest time.
   void expect_last_median_late_by(Duration least, Rung sealed_on) {
-    const trace::Decided last = gateway->decisions_of(spec.id).back();
-    if (GetParam() == ReleaseRule::kScheduled && last.time == last.anchor) {
+    const std::vector<trace::Decided> decisions = gateway->decisions_of(spec.id);
+    const trace::Decided& last = decisions.back();
+    const VirtualTime earliest = std::max(last.anchor, decisions.at(decisions.size() - 2).time);
+    if (GetParam() == ReleaseRule::kScheduled && last.time == earliest) {
       EXPECT_GE(wait_on(spec.timing, sealed_on), least);
       EXPECT_GT(report().leak.value.bits(), 0);
     } else {
