@@ -331,3 +331,4 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A ledger larger than memory](a-ledger-larger-than-memory.md): a hash tree on disk, and a fixed cost for a miss.
 - [Copying files into and out of a guest](copying-files.md): requests that the replica answers, by a ticket.
 - [An acquirer as a tenant writes it](an-acquirer-as-a-tenant-writes-it.md): what a whole payment counts, and why both rates were missed.
+- [A test saved a crash that was half undone](a-snapshot-of-a-half-undone-crash.md)

@@ -20,9 +20,15 @@ class Instruments(ClusterTest):
     def test_benches_that_start_together_merge_and_their_saved_records_are_clean(self):
         cluster = self.cluster
         cluster.run("audit", "--start")
-        together = ("bench", *LIGHT, "--guests=1", "--duration=1s", f"--start-at={time.time() + 4}")
+        start = cluster.folder / "together"
+        together = ("bench", *LIGHT, "--guests=1", "--duration=1s", f"--start-file={start}")
         with ThreadPoolExecutor() as pool:
-            reports = list(pool.map(lambda _: cluster.report(*together), range(2)))
+            benches = [pool.submit(cluster.report, *together, f"--name={name}")
+                       for name in ("left", "right")]
+            wait_until("both guests are called", lambda: {"left-1", "right-1"} <= {
+                guest["name"] for guest in cluster.status()["guests"] if guest["replies"]})
+            start.write_text(f"{time.time() + 4}\n")
+        reports = [bench.result() for bench in benches]
         files = [cluster.folder / f"{number}.json" for number in range(2)]
         for file, report in zip(files, reports):
             file.write_text(json.dumps(report))
@@ -47,6 +53,8 @@ class Instruments(ClusterTest):
         self.assertGreater(bench.result()["observed"]["guests"][0]["longest_gap_ms"], 0)
         file.write_text("soon\n")
         self.assertRefused(self.cluster.run(*words, check=False), "must hold a Unix time")
+        self.assertRefused(self.cluster.run(*words[:-1], "--start-at=1", check=False),
+                           "--start-at passed before the guests were ready")
 
     def test_the_status_of_gateways_leaves_out_hosts_and_guests(self):
         self.deploy("unlisted")

@@ -37,7 +37,7 @@ TEST_F(ArchivedCalls, StillWaitUnderAnEtcdThatHasForgottenTheArchivers) {
 // The test is the archiver, and only notes when entries come.
 class ArchiveBatches : public Stage {
  protected:
-  ArchiveBatches() { assignment.format = Format::kFourth; }
+  ArchiveBatches() { spec.format = assignment.format = Format::kFourth; }
 
   void SetUp() override {
     Stage::SetUp();

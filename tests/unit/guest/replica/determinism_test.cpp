@@ -87,7 +87,7 @@ class Follower {
     for (; !expected_.empty() && expected_[0].at < latest; expected_ = expected_.subspan(1)) {
       if (random() % (expected_[0].kind == OutputKind::kLog ? 1000 : 10) != 0) continue;
       reach(expected_[0].at + 1ns);
-      driver_.restore();
+      if (!is_half_undone_) driver_.restore();
     }
     while (random() % 4 != 0) {
       const VirtualTime horizon = latest - 1ns * any_scale(random, (latest - reached_).count());
@@ -95,7 +95,7 @@ class Follower {
         run(horizon, any_scale(random, 100'000));
       } else {
         reach(horizon);
-        if (random() % 8 == 0) checkpoint();
+        if (random() % 8 == 0 && !is_half_undone_) checkpoint();
       }
     }
   }
@@ -109,7 +109,11 @@ class Follower {
   bool run(VirtualTime horizon, uint64_t budget) {
     std::vector<Output>& outputs = history_.outputs;
     const size_t old = outputs.size();
-    const bool reached = driver_.replica().run(horizon, budget, outputs);
+    Replica& replica = driver_.replica();
+    const bool takes_a_step = budget > 0 && replica.next_activity().value_or(horizon) < horizon;
+    const uint64_t counted = replica.instructions();
+    const bool reached = replica.run(horizon, budget, outputs);
+    if (takes_a_step) is_half_undone_ = !reached && replica.instructions() - counted < budget;
     for (size_t i = old; i < outputs.size(); ++i) {
       EXPECT_LT(outputs[i].at, horizon);
       EXPECT_GE(outputs[i].at, i == 0 ? reached_ : std::max(reached_, outputs[i - 1].at));
@@ -122,6 +126,9 @@ class Follower {
   std::span<const Output> expected_;
   Index last_batch_ = 0;
   VirtualTime reached_;
+  // It has stopped between two slices of undoing a crash, which is no state to save. An earlier
+  // horizon then still counts as reached, but a host saves only at the latest that it has given.
+  bool is_half_undone_ = false;
   History history_;
 };
 
