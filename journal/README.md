@@ -187,6 +187,18 @@ The code and every check of it were written and run by models. Where an entry sa
 - [What a tenant could still see](what-a-tenant-could-still-see.md): a pause, a deployment's length, and a flag that gave up the schedule.
 - [Measuring a deadline](measuring-a-deadline.md): counting the slips that would have been, and how well that predicts.
 - [The live page](live-page.md): showing the operator what no tenant may see.
+- [A stopped guest's cards stayed on the disks](a-stop-destroys-the-keys.md), until a stop destroyed their keys.
+- [Cryptography by the host](cryptography-by-the-host.md): pure functions, priced by size, behind each language's own API.
+- [JSON by the host](json-by-the-host.md): simdjson's tokens behind `encoding/json` and `JSON.parse`.
+- [A leaner SDK for Go](leaner-go.md): each change's gain, and a p99 that was a sum over accounts, not the collector.
+- [A leaner SDK for JavaScript](leaner-javascript.md): half the instructions, and why the targets are missed all the same.
+- [Two programs in an upgrade](two-programs-in-an-upgrade.md): the old one drains beside the new, so no request waits for a partner.
+- [Timers, webhooks and secrets](timers-webhooks-and-secrets.md): the engine owns the outbox, and the store alone says what is to be sent.
+- [Formats 1 and 2 stop running, but stay readable](formats-1-and-2-stop-running.md): format 3 itself writes the one, and leaves the other on disks.
+- [Bodies of 16 MiB](large-bodies.md): pieces, and a notice that moves the deadline before the work.
+- [A ledger larger than memory](a-ledger-larger-than-memory.md): a hash tree on disk, and a fixed cost for a miss.
+- [Copying files into and out of a guest](copying-files.md): requests that the replica answers, by a ticket.
+- [An acquirer as a tenant writes it](an-acquirer-as-a-tenant-writes-it.md): what a whole payment counts, and why both rates were missed.
 
 ## Knowing that it works
 

@@ -64,7 +64,7 @@ Twice a guest was lifted at over 80 bits. Its wait was waived, and one late step
 
 ## Two defaults that stay
 
-- A plain `go build` [cannot be made to use the host's cryptography](bugs/json-by-the-host.md).
+- A plain `go build` [cannot be made to use the host's cryptography](json-by-the-host.md).
 - `--overlap` cannot be the default. A program that guards a charge with a lock in its memory would charge twice. [Three other defaults](bugs/loose-ends-of-restores.md) were weighed.
 
 The projects of `tercet new` have both, and each has a test that is expected to fail.

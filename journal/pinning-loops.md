@@ -47,7 +47,7 @@ A pinned thread cannot tell which cores its process may use, so one thread is ne
 **A cheaper turn** gives about 2% in all, and 5% of a quiet host. Setting and cancelling a timer 1 ms ahead took 21 us, and 4 ms ahead 5, since only the nearer comes before the kernel's own tick.
 Slices end by themselves, so the standby thread now waits 4 ms for guests too. Reading a thread's CPU time took 2 to 3 us, twice for each slice. It is now read only after a long slice, so the first half millisecond of an overrun is not counted.
 
-**The links' AES-GCM for the log**, in place of [ChaCha20](bugs/a-stop-destroys-the-keys.md), and **SHA-256 without OpenSSL's lookup** each removed under 3%, and each replaced a second way of doing one thing.
+**The links' AES-GCM for the log**, in place of [ChaCha20](a-stop-destroys-the-keys.md), and **SHA-256 without OpenSSL's lookup** each removed under 3%, and each replaced a second way of doing one thing.
 With the cheaper turn they won back what the features cost: side by side with 377a8be6, with logs in memory, 1.04, 1.02 and 0.97 on quiet guests, and 1.02, 1.04 and 1.05 on a busy one.
 
 ## Against 377a8be6

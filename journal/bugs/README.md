@@ -49,7 +49,6 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 
 ## Disks and memory
 
-- [A stopped guest's cards stayed on the disks](a-stop-destroys-the-keys.md), until a stop destroyed their keys.
 - [Rot that nobody read](rot-that-nobody-read.md): three sound replicas were thrown away for one rotted bit each.
 - [A guest that had lost two disks could not be forced on](a-guest-that-could-not-be-recovered.md): its gateway lived, so it did not count as waiting.
 - [A forced recovery threw away a live gateway's log](a-forced-recovery-threw-away-a-live-log.md): it is now refused while that gateway can fill the seats.
@@ -173,10 +172,6 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A panic after an early reply cost the next client's request](early-reply-fails-the-next-client.md): Go's server had read one byte of it.
 - [C's `tercet_get` missed a stored key](c-store-misses-a-key.md): the key lay in the buffer that was freed.
 - [JavaScript gave wrong answers](javascript-wrong-answers.md): a newer engine, and no tuning inside it.
-- [Cryptography by the host](cryptography-by-the-host.md): pure functions, priced by size, behind each language's own API.
-- [JSON by the host](json-by-the-host.md): simdjson's tokens behind `encoding/json` and `JSON.parse`.
-- [A leaner SDK for Go](leaner-go.md): each change's gain, and a p99 that was a sum over accounts, not the collector.
-- [A leaner SDK for JavaScript](leaner-javascript.md): half the instructions, and why the targets are missed all the same.
 - [More wrong answers of JavaScript](javascript-pattern-misses-letters.md): patterns, dates, `for await` and unsigned integers.
 - [Three wrong answers that came with the new JavaScript engine](javascript-bugs-of-the-new-engine.md): a sign, ropes, and a variable that was not cleared.
 - [JavaScript differed from Node in five more corners](javascript-differs-in-five-corners.md): `for await`, `arguments`, `RegExp.$1`, `encodeInto` and spent bodies.
@@ -322,13 +317,6 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [The older unit tests never met format 4](old-tests-in-the-newest-format.md): they now run in it too, which showed that a rehearsal mounted the files.
 - [A last sweep of the simulator](a-last-sweep.md): one seed in 100,000 fails, for a drain that it never undid.
 - [Two long checks on an idle machine](two-long-checks-on-an-idle-machine.md): no wrong answer, and four bounds on time broken.
-- [Two programs in an upgrade](two-programs-in-an-upgrade.md): the old one drains beside the new, so no request waits for a partner.
-- [Timers, webhooks and secrets](timers-webhooks-and-secrets.md): the engine owns the outbox, and the store alone says what is to be sent.
 - [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)
 - [A test named the winner of a race](a-test-named-the-winner-of-a-race.md): a seat that diverges can be back before its standby is seated.
-- [Formats 1 and 2 stop running, but stay readable](formats-1-and-2-stop-running.md): format 3 itself writes the one, and leaves the other on disks.
-- [Bodies of 16 MiB](large-bodies.md): pieces, and a notice that moves the deadline before the work.
-- [A ledger larger than memory](a-ledger-larger-than-memory.md): a hash tree on disk, and a fixed cost for a miss.
-- [Copying files into and out of a guest](copying-files.md): requests that the replica answers, by a ticket.
-- [An acquirer as a tenant writes it](an-acquirer-as-a-tenant-writes-it.md): what a whole payment counts, and why both rates were missed.
 - [A test saved a crash that was half undone](a-snapshot-of-a-half-undone-crash.md)

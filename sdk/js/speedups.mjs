@@ -1,4 +1,4 @@
-// Changes to a copy of quickjs.c that make it cheaper, and change no answer. journal/bugs/leaner-javascript.md
+// Changes to a copy of quickjs.c that make it cheaper, and change no answer. journal/leaner-javascript.md
 // has what each gains. As in mends.mjs, a pattern must match just once.
 
 /**

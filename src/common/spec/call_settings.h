@@ -27,7 +27,7 @@ struct CallSettings {
   std::vector<std::string> public_only;
   // In an upgrade, the old program may await its partners beside the new one, so that no request
   // waits. It is off because the two share no lock or cache in memory. Turn it on for a program
-  // whose state is all in the store. See journal/bugs/two-programs-in-an-upgrade.md.
+  // whose state is all in the store. See journal/two-programs-in-an-upgrade.md.
   bool overlap = false;
 
   Result<> check() const {

@@ -37,7 +37,7 @@ constexpr uint64_t of_reopening(size_t size, size_t elements) {
 // In time, so that no `mips` lets a guest send faster than a link and a gateway can bear.
 constexpr Duration of_output(size_t size) { return 1us + 16ns * size; }
 // Calls are this far apart on average, and may be so much ahead of that pace. The guest works on
-// meanwhile, except in format 3. See journal/bugs/an-acquirer-as-a-tenant-writes-it.md.
+// meanwhile, except in format 3. See journal/an-acquirer-as-a-tenant-writes-it.md.
 constexpr Duration kCall = 100us;
 constexpr Duration kCallsAhead = 8ms;
 // In instructions. To close a call may move half of those that are open.

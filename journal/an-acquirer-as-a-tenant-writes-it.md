@@ -36,7 +36,7 @@ On such a machine the controller replaces a late seat every few seconds, and the
 
 ## The stall, traced
 
-The benchmark now judges each payment as far as it got. A stalled run at 300 a second had no wrong answer among 14,351. Blames had taken its guest to 8% of its speed, seven healthy seats were replaced, and [refusals were on or off](../one-budget-for-admission.md).
+The benchmark now judges each payment as far as it got. A stalled run at 300 a second had no wrong answer among 14,351. Blames had taken its guest to 8% of its speed, seven healthy seats were replaced, and [refusals were on or off](one-budget-for-admission.md).
 
 **Go could also run out of memory**, with 23 MB of heap in 128 MiB, and every open payment then got 502. Before 1.24 it takes 8 MB for each arena of 4. We saw that only once the SDK's stacks had grown and 1,024 requests could be open, so whether it ended the one run that had no verdict is not known.
 

@@ -3,7 +3,7 @@
 Script: `stopped-guest-leaves-cards-on-disk`
 
 **The problem.** 100 s after a stop, a request's card number was in hosts' logs, and a secret from `--env` was there and in etcd's files. A log's segments are shared and reused, and etcd keeps its own log long after a compaction. Neither can be wiped for one guest.
-[formats.md](../../docs/formats.md#encryption) has the result. The choices of where keys live were reasoned, and only the chosen ones were built.
+[formats.md](../docs/formats.md#encryption) has the result. The choices of where keys live were reasoned, and only the chosen ones were built.
 
 ## Where a host's keys live
 

@@ -20,7 +20,7 @@ A program that we never profiled, `benchmarks/crypto/acquirer.mjs`, went from 1,
 
 ## Why tuning inside the engine is back
 
-[The last tuning](javascript-wrong-answers.md) went because it could not be shown right. Now test262's 42,933 tests and 19,921 Web Platform Tests fail only where they are listed to.
+[The last tuning](bugs/javascript-wrong-answers.md) went because it could not be shown right. Now test262's 42,933 tests and 19,921 Web Platform Tests fail only where they are listed to.
 A build with QuickJS's assertions, poisoned free blocks, a table of 64 shapes and a collection after every event gave what Node gives for 1,500 generated programs and all of `standard.js`.
 Young cycles are collected only between events. In the middle of one, a closure can be older than its generator, and the edge of `open_variables.h` would be missed.
 
