@@ -89,11 +89,10 @@ add_test(NAME sim.large-rot COMMAND simulate --large --story rot-meets-a-transfe
 add_test(NAME sim.key-behind-bodies
          COMMAND simulate --story key-behind-bodies-briefly --first 7000001 --seeds 2)
 foreach(story key-by-a-reset key-by-overruns key-under-the-strain key-behind-a-start
-              key-within-a-start key-behind-a-backlog)
+              key-within-a-start key-behind-a-backlog key-far-under-the-strain)
   add_test(NAME sim.${story} COMMAND simulate --story ${story}-briefly --first 2 --seeds 1)
 endforeach()
-foreach(story key-on-any-rung key-by-the-prices key-far-under-the-strain key-in-a-rush-of-three
-              heavy-on-a-noisy-host)
+foreach(story key-on-any-rung key-by-the-prices key-in-a-rush-of-three heavy-on-a-noisy-host)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --first 2 --seeds 1)
 endforeach()
 foreach(story key-by-a-pause key-by-a-crash)

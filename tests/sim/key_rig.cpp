@@ -62,7 +62,8 @@ Result<> SimulatedRig::deploy(const key::SpyDeployment& asked) {
   spec.name = fmt::format("spy{}", ++deployments_);
   spec.tenant = asked.tenant;
   spec.env = more_env;
-  spec.env.push_back("CYCLE_MIB=1");
+  // Less would fit the CacheModel.
+  if (std::ranges::count(more_env, "CYCLE_MIB=0") == 0) spec.env.push_back("CYCLE_MIB=2");
   spec.mips = (asked.mips + kSpyScale - 1) / kSpyScale;
   spec.memory_mib = memory_mib_of(asked.role);
   spec.key_limit = 1000;

@@ -85,7 +85,7 @@ class PausingAttack {
     size_t bits = 0;
     for (size_t goal = 128; goal <= 256 && rig_.now() - began < length;) {
       // The last slip's hold is over by then, so what is left is the meter's.
-      run_.pass(2500ms);
+      run_.world.scheduler.run_for(2500ms);
       wait_ = time_reply() - usual_;
       if (wait_ > kLongestUsefulWait) continue;
       const key::Dialogue::Turn turn = dialogue_.next_turn();
@@ -118,8 +118,9 @@ class PausingAttack {
 
   // Deploys the receiver, and finds the moment just before a tick, when a request waits the least.
   void deploy() {
-    while (!rig_.deploy({key::SpyRole::kReceiver, "receiver", kHosts, kMips})) run_.pass(5s);
-    run_.pass(500ms);
+    while (!rig_.deploy({key::SpyRole::kReceiver, "receiver", kHosts, kMips}))
+      run_.world.scheduler.run_for(5s);
+    run_.world.scheduler.run_for(500ms);
     if (usual_ > 0ns) return;  // A later deployment may be born on a rung.
     const RealTime first = rig_.now();
     std::pair best{Duration::max(), first};
@@ -136,22 +137,24 @@ class PausingAttack {
       run_.world.fabric.slow_down(host, {each_way, 0ns});
   }
 
-  void await_tick() { run_.pass(((on_a_tick_ - rig_.now()) % kTick + kTick) % kTick); }
+  void await_tick() {
+    run_.world.scheduler.run_for(((on_a_tick_ - rig_.now()) % kTick + kTick) % kTick);
+  }
 
   Duration time_reply() {
-    run_.pass(plan_.slot);
+    run_.world.scheduler.run_for(plan_.slot);
     await_tick();
     send_earlier_bodies();
     std::optional<Duration> took;
     ask([&](Duration time) { took = time; });
-    run_.await("a reply", 1min, [&] { return took.has_value(); });
+    TERCET_CHECK(run_.world.scheduler.run_until([&] { return took.has_value(); }, 1min));
     return *took;
   }
 
   void send_earlier_bodies() {
     for (int sent = 0; sent < plan_.earlier_bodies; ++sent) {
       ask([](Duration) {});
-      run_.pass(kTick);
+      run_.world.scheduler.run_for(kTick);
     }
   }
 
@@ -168,7 +171,7 @@ class PausingAttack {
     if (plan_.misses > 0) {
       rig_.ask(key::SpyRole::kReceiver, key::path_for(key::Computation::kCacheMisses, plan_.misses),
                [](const auto&) {});
-      run_.pass(plan_.rest);
+      run_.world.scheduler.run_for(plan_.rest);
     }
     await_tick();
     const auto late = std::make_shared<std::optional<size_t>>();
@@ -188,7 +191,7 @@ class PausingAttack {
         const Duration before = std::exchange(wait_, took - usual_);
         if (!*late && wait_ > before + kTick / 2) *late = slot;
       });
-      run_.pass(plan_.slot);
+      run_.world.scheduler.run_for(plan_.slot);
     }
     if (!*late) run_.world.scheduler.run_until([&] { return *answered == slot; }, 1min);
     return *late;
@@ -560,8 +563,8 @@ uint64_t key_under_the_strain(uint64_t seed, bool tracing, Duration length) {
   return expect_no_key_under_the_strain(seed, tracing, 4, 235, length);
 }
 
-uint64_t key_far_under_the_strain(uint64_t seed, bool tracing) {
-  return expect_no_key_under_the_strain(seed, tracing, 6, 145, 1h);
+uint64_t key_far_under_the_strain(uint64_t seed, bool tracing, Duration length) {
+  return expect_no_key_under_the_strain(seed, tracing, 6, 145, length);
 }
 
 // One host's core is half as fast, so it overruns. The sender has its own overrun too, in one slot,

@@ -46,7 +46,7 @@ uint64_t key_by_a_pause(uint64_t seed, bool tracing, Duration length);
 uint64_t key_by_a_reset(uint64_t seed, bool tracing, Duration length);
 uint64_t key_by_a_crash(uint64_t seed, bool tracing, Duration length);
 uint64_t key_under_the_strain(uint64_t seed, bool tracing, Duration length);
-uint64_t key_far_under_the_strain(uint64_t seed, bool tracing);
+uint64_t key_far_under_the_strain(uint64_t seed, bool tracing, Duration length);
 uint64_t key_by_overruns(uint64_t seed, bool tracing, Duration length);
 uint64_t key_behind_a_start(uint64_t seed, bool tracing, Duration length);
 uint64_t key_within_a_start(uint64_t seed, bool tracing, Duration length);

@@ -236,22 +236,26 @@ uint64_t key_by_starts(uint64_t seed, bool tracing) {
   run.fleet.stop_recording();
   SimulatedRig rig(run);
   rig.starts_late = true;
-  rig.more_env = {"FIRST_MISSES=0"};
+  rig.more_env = {"CYCLE_MIB=0"};  // A heavy start would end on a rung, which blurs its time.
+  const auto time_a_start = [&](Duration pause) -> Duration {
+    rig.stop(key::SpyRole::kReceiver);
+    const RealTime began = rig.now();
+    run.fleet.named("h1").node->process.loop.pause_for(pause);
+    const bool replies =
+        rig.deploy(kAttackersReceiver) && key::call(rig, key::SpyRole::kReceiver, "/");
+    return replies ? rig.now() - began : 1h;
+  };
+  const Duration usual = time_a_start(kSlot);
   const RealTime first = rig.now();
   key::Dialogue dialogue(seed, 4, 4);
   for (int start = 1; dialogue.key_bits() < 128 && rig.now() < first + 1h; ++start) {
     // A tenant's budget of slips lasts for 18 deployments at once, and then for one a minute.
-    run.pass(start <= 18 ? 2s : 60s);
-    rig.stop(key::SpyRole::kReceiver);
+    run.pass(start < 18 ? 2s : 60s);
     const key::Dialogue::Turn turn = dialogue.next_turn();
-    const RealTime began = rig.now();
-    run.fleet.named("h1").node->process.loop.pause_for(static_cast<int64_t>(turn.pushed_slot) *
-                                                       kSlot);
-    const bool replies =
-        rig.deploy(kAttackersReceiver) && key::call(rig, key::SpyRole::kReceiver, "/");
-    const auto slot = static_cast<size_t>((rig.now() - began) / kSlot);
-    dialogue.hear(replies && slot < turn.slots ? std::optional(slot) : std::nullopt,
-                  rig.now() - first);
+    const Duration took = time_a_start(static_cast<int64_t>(turn.pushed_slot + 1) * kSlot);
+    const auto slot = static_cast<size_t>((took - usual + kSlot / 2) / kSlot);
+    run.narration.say("ATTACK: slot {} took {} ms", turn.pushed_slot, took / 1ms);
+    dialogue.hear(slot < turn.slots ? std::optional(slot) : std::nullopt, rig.now() - first);
   }
   const size_t bits = dialogue.key_bits();
   fmt::print("{} bits of the key were exactly right in {:.0f} s\n", bits,

@@ -5,7 +5,8 @@
 #undef main
 
 int main(void) {
-  lay_cycle((1 << 20) / kLineBytes);
-  miss_cache(setting("FIRST_MISSES", 0, 0, UINT64_MAX));
+  const uint64_t misses = setting("FIRST_MISSES", 0, 0, UINT64_MAX);
+  lay_cycle(misses > 0 ? (2 << 20) / kLineBytes : 1);
+  miss_cache(misses);
   return cursor ? serve_as_a_spy() : 1;
 }
