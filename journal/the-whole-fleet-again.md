@@ -28,3 +28,10 @@ It was cf314a74, at 100,000 requests a second, and took 25 core-hours.
 4. **The leaders' machine was destroyed under load,** and the longest pause came from the power cut instead. Nine of the 31 healthy replicas moved to restore three zones, which ten machines cannot keep while one is off. The other 22 fit that pattern, but their log lines went with the machine.
 
 **Our mistake.** A step that clears away leftover guests ran while two generators were still collecting replies. That cost the first run 64 timeouts and 5,452 unchecked replies.
+
+## A second tenth: the questions, written before the run
+
+Admission, the gateway's threads and the archive's feed have changed since. Before a hundred machines are spent on that code:
+
+1. Does it still serve every request on slow machines, at 100,000 a second and at twice that?
+2. What does a reply cost at 60 hosts, and what does a further one cost? The whole fleet is compared with the first figure, and the projection rests on the second.
