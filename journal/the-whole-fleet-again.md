@@ -35,3 +35,20 @@ Admission, the gateway's threads and the archive's feed have changed since. Befo
 
 1. Does it still serve every request on slow machines, at 100,000 a second and at twice that?
 2. What does a reply cost at 60 hosts, and what does a further one cost? The whole fleet is compared with the first figure, and the projection rests on the second.
+
+It was 4ff9421f, and took 15 core-hours. The median guest's p99 was 48 ms at 100,000 a second. Sixty replicas were replaced as late: all those of the one machine that lost 0.7 cores to its hypervisor.
+At twice the load the gateways gave first, at 25,000 requests a second each. Clients that accept a refusal got 2.8% of them. Clients that try again after 0.5 s made 10.5 million retries of 8.8 million requests, and 585 timed out.
+That was the best test of [the mended generator](bugs/fifty-one-replies-counted-as-wrong.md): it settled all 585, checked every reply, and found none wrong.
+
+## The whole fleet: the questions, written before the run
+
+The tenths show that the mends work. These remain, since their causes grow with the fleet.
+
+1. Is every one of 300 million replies right, now that all can be checked? The 51 came from one generator of 250.
+2. Does the leader last, with 600 hosts, 75 gateways and fifty deployments at once under load?
+3. Are at most 60 of 6,000 healthy replicas replaced? Ten machines are too few to say: one bad one is a tenth of them.
+4. What does the meter do to the p99, beside `--release at-once`, when one deadline serves a hundred unequal machines? Last time the tenth showed no harm and the whole fleet much.
+5. Is the probe at chance inside that load?
+6. Does the loss of the leaders' machine pause a guest for over 2 s, when the new leader has 2,000 guests to take up? And do a zone and a cold start still hold, with four seats for large guests?
+
+The machines are those of the first run, with ten sets of archivers in place of seven.
