@@ -96,6 +96,8 @@ uint64_t dawdle(uint64_t seed, bool tracing, void (*fault)(Simulation&, Nemesis&
       const std::optional<GuestReport> report = run.report_of(guest);
       const bool does_without_it =
           before.has_four_seats() && report && report->state == GuestState::kServing &&
+          std::ranges::count(report->replicas, ReplicaState::kVoting, &ReplicaReport::state) ==
+              kSeats &&
           !report->is_restoring &&
           std::ranges::all_of(report->replicas, [&](const ReplicaReport& seat) {
             return seat.state == ReplicaState::kVoting || seat.host.value == dawdling.name;
@@ -103,6 +105,8 @@ uint64_t dawdle(uint64_t seed, bool tracing, void (*fault)(Simulation&, Nemesis&
       return run.census.find(guest)->assignment.gateway != before.gateway &&
              (run.healthy(guest) || does_without_it);
     });
+    // One of four seats holds nobody up, so it has 15 s to catch up.
+    run.await("the dawdler to lose its seat", 16s, [&] { return run.healthy(guest); });
   }
   nemesis.heal();
   run.demand_progress();
