@@ -50,8 +50,9 @@ So the need does not have to be in the log, and a new gateway forgets it.
 | Replies over 0.5 s | 24 to 66% | under 0.8% |
 | The meter's longest wait, ms | 512 to 2,048 | 256 |
 
-<!-- hour -->
-<!-- end -->
+At the final 45 bits an hour those figures are the same, but one seed touched 512 ms. Over a whole hour five of eight seeds did, three of them for 6 to 16% of their replies. None went higher.
+
+On a tenth of the fleet, at 60 bits an hour, no guest passed 256 ms in 200 s. But 148 of 261 still had some wait, and the median p99 was 64 ms against 34 at once.
 
 On real processes we failed to reproduce the harm. Two clusters of 15 hosts and 24 guests shared four cores for 330 s with 40 processes that spun in bursts. Those stalled all nodes at once, which is free, so no guest owed over 42 bits.
 The p50 was 93 ms before and 108 after, and the p99 800 and 724, in one run. The p50 is worse because a deadline of 76 ms no longer stands in for a wait that a try has shown to be needed.
@@ -61,8 +62,13 @@ The p50 was 93 ms before and 108 after, and the p99 800 and 724, in one run. The
 `key-by-the-prices` uses a Huffman code over the position and length of a slip, spends on rung 0, and keeps the burst and one long last slip for the end. It gets 0.8 bits for each that is charged.
 At 60 bits an hour it got **128 to 134** in eight seeds. So the rate is now 45, and it gets 114 to 122 in 20. A perfect code could get a few more, and the bound does not rule out 128.
 
-`key-by-starts` goes round the meter. A start waits for all three hosts, and a client that calls at once times it far more finely than the API's answer does. It gets a key in 18 to 60 minutes, in all of 20 seeds.
+`key-by-starts` goes round the meter. A start waits for all three hosts, and a client that calls at once times it far more finely than the API's answer does. It gets a key in 16 minutes, in all of 11 seeds. The story is told when the guest is ready, where a real client would keep calling.
 That is open. A coarse grid for the first tick would still leave a bit for each of 85 starts an hour, and charging those would delay tenants that deploy often. A start also forgets the count of close answers, which we did not exploit.
+
+### Attacks that had gone deaf
+
+Four attacks got no bits, which looked like the meter's success. In fact they no longer worked. Their spies walked an array of 1 MiB, which fits [the wider model of the cache](a-wider-cache.md), so their work made no host late.
+With 2 MiB, three of them get 30 to 55 bits in an hour. `key-by-overruns` listens for a slowdown that no longer exists.
 
 ## Tests that the meter had eased
 
