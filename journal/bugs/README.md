@@ -320,3 +320,4 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [Two tests of real processes failed now and then](two-cluster-tests-that-failed-now-and-then.md)
 - [A test named the winner of a race](a-test-named-the-winner-of-a-race.md): a seat that diverges can be back before its standby is seated.
 - [A test saved a crash that was half undone](a-snapshot-of-a-half-undone-crash.md)
+- [Two seeds in 200,000](two-seeds-in-two-hundred-thousand.md): a clock that went back, and an audit that miscounted.

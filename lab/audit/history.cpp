@@ -19,7 +19,7 @@ void drop_last_delivery(ReplicaRun& run) {
 bool has_quorum_of(const std::set<HostId>& hosts, const std::vector<HostId>& seats) {
   const size_t present =
       std::ranges::count_if(seats, [&](const HostId& seat) { return hosts.contains(seat); });
-  // A trace does not say which two of four share a zone, and so are no quorum.
+  // Two of four may share a zone, and so be no quorum.
   return present >= std::max(kQuorum, seats.size() - 1);
 }
 
@@ -69,8 +69,10 @@ class Clerk {
     if (!std::exchange(in_gateway_run_, true)) history_.gateway_runs.emplace_back();
     history_.gateway_runs.back().acts.push_back({when, event});
     Overloaded{
+        [&](const ZoneMates& mates) { coming_mates_ = mates.of_seats; },
         [&](const Seated& seated) {
           saw(seated.epoch);
+          zone_mates_ = std::exchange(coming_mates_, {});
           history_.timing = seated.timing;
           epoch_ = seated.epoch;
           seating_ = history_.seatings[epoch_].size();
@@ -101,6 +103,8 @@ class Clerk {
     const std::vector<HostId>& next_seats = seatings->second.back().next_seats;
     std::set<HostId> proposers;
     for (const auto& proposal : decided.proposals) proposers.insert(proposal.host);
+    if (!zone_mates_.empty() && proposers == std::set(zone_mates_.begin(), zone_mates_.end()))
+      return false;  // They count as one copy.
     return next_seats.empty() || has_quorum_of(proposers, next_seats);
   }
 
@@ -118,6 +122,7 @@ class Clerk {
   bool in_gateway_run_ = false;
   Epoch epoch_;
   size_t seating_ = 0;
+  std::vector<HostId> zone_mates_, coming_mates_;
 };
 
 // Those that may have counted the entry with a delivery's decision: all from that decision on.

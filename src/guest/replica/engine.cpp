@@ -243,8 +243,11 @@ void Engine::add_to(memory::GuestLines& lines) {
 VirtualTime Engine::next_step() const {
   if (!process().is_uptime_stopped()) [[likely]]
     return next_plain_step();
-  return std::min(next_plain_step(),
-                  std::max(process().now(), plain_.held_clock.value.deadline_of(process())));
+  const VirtualTime next = std::min(
+      next_plain_step(), std::max(process().now(), plain_.held_clock.value.deadline_of(process())));
+  // Just before a skip, the clock is stopped ahead of the process. A wait that ends by that must
+  // not wake it in the past.
+  return std::max(next, process().context().uptime_stopped_at.value());
 }
 
 VirtualTime Engine::next_plain_step() const {

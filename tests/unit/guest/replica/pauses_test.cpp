@@ -54,6 +54,25 @@ TEST(HeldClock, PutsATimeoutOffByTheSpanEvenAcrossASnapshot) {
   EXPECT_EQ(driver.log(), "timed out\n");
 }
 
+TEST(HeldClock, WakesNoWaitInThePastThatEndsBetweenASpanAndASkip) {
+  Driver driver("puppet", spec_for_pauses());
+  driver.ask({"/call", "http://a/"});
+  driver.send({"/sleep/5000000"});
+  driver.send({"/now"});
+  run_held(driver, 1s);
+  const size_t replies = driver.outputs_of(OutputKind::kReply).size();
+  // As a host does when a new gateway skips: it holds, reaches the same horizon again, and skips.
+  const VirtualTime horizon = driver.now();
+  driver.replica().hold({horizon + 32ms, horizon + 2s});
+  driver.run_for(0s);
+  EXPECT_EQ(driver.outputs_of(OutputKind::kReply).size(), replies);
+  driver.replica().skip_to(horizon + 2s);
+  driver.run_for(3s);
+  const auto all = driver.outputs_of(OutputKind::kReply);
+  ASSERT_EQ(all.size(), replies + 2);
+  EXPECT_GE(all[replies].at, horizon + 2s);
+}
+
 TEST(HeldClock, DoesNotShowWhereASpanWasCut) {
   const auto state_after = [](Duration piece) {
     Driver driver("puppet", spec_for_pauses({"TIMEOUT_NS=3000000"}));
