@@ -346,6 +346,26 @@ TEST(Audit, ExcusesALostBatchOnlyIfItWasNeverAcknowledged) {
   expect_broken(story, Promise::kExactlyOnce);
 }
 
+TEST(Audit, TakesTwoProposalsAsASaveUnlessTheirSeatsShareAZone) {
+  const auto proposed_by_a_and_b = [](std::vector<HostId> mates) {
+    Story story = lost_beside_a_learner("bd", kBeforeDeciding);
+    story.add("g", kBeforeDeciding + 1ms, ZoneMates{std::move(mates), {}});
+    story.add("g", kBeforeDeciding + 1ms,
+              Seated{Story::kEpoch, Story::kTiming, {{"a"}, {"b"}, {"c"}, {"d"}}});
+    story.doctor<Decided>("g", 50, [](auto& event, auto&) {
+      event.ahead = false;
+      event.proposals[1].host = {"a"};
+    });
+    for (const char* host : {"a", "b"})
+      story.add(host, 50s, Proposed{{Story::kBatches + 1, Story::kEpoch}, Story::anchor(50)});
+    return story;
+  };
+  Story in_one_zone = proposed_by_a_and_b({{"a"}, {"b"}});
+  expect_clean(in_one_zone);
+  Story in_two_zones = proposed_by_a_and_b({{"b"}, {"c"}});
+  expect_broken(in_two_zones, Promise::kExactlyOnce);
+}
+
 TEST(Audit, ExcusesALostBatchOnlyIfItWasDeliveredOnceAndAsDecided) {
   // Nothing takes its place, so only what is doctored can be wrong.
   const auto lost = [] {
