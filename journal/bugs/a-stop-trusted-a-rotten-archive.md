@@ -26,3 +26,8 @@ Under load, one test then waited for ever. An archiver asked for a new snapshot 
 ## What stands
 
 Rot that comes after the stop cannot be mended, since the hosts' copies are gone. That is what three archivers, or S3, are for.
+
+## A stranded guest
+
+One way was left. If no gateway could recover the guest's log, a stop went ahead, on the ground that the archivers would get no more. But the hosts may be only cut off. With the archiver down for one payment, two hosts cut off and the gateway restarted, the stop succeeded and the restored guest lacked that payment, in 6 runs of 6.
+Such a stop now needs `--force`. `restore --replace` still goes ahead, since it is the way to bring back a guest whose hosts are all lost.

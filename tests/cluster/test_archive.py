@@ -4,6 +4,7 @@ import concurrent.futures
 import itertools
 import shutil
 
+import faults
 from harness import fresh_key, request, wait_until
 from shops import Shoppers, ShopTest
 
@@ -188,6 +189,19 @@ class Stops(ShopTest):
         wait_until("that is noticed", lambda: cluster.guest("ledger")["state"] != "serving")
         self.assertRefused(cluster.run("stop", "ledger", "--yes", check=False), "--force")
         cluster.up()
+        self.assertEqual(self.pay(), 2)
+
+    def test_no_stop_deletes_a_stranded_guest_whose_archiver_may_be_behind(self):
+        cluster = self.start(hosts=3, gateways=1, archivers=1)
+        cluster.deploy("ledger")
+        self.await_archived()
+        cluster.kill("a1")
+        self.assertEqual(self.pay(), 1)
+        with faults.cut_off(cluster, "h1", "h2"):
+            cluster.kill("g1")
+            cluster.up()
+            wait_until("it is stranded", lambda: cluster.guest("ledger")["state"] == "recovering")
+            self.assertRefused(cluster.run("stop", "ledger", "--yes", check=False), "--force")
         self.assertEqual(self.pay(), 2)
 
     def test_a_stop_waits_for_what_was_confirmed_while_the_archiver_was_down(self):

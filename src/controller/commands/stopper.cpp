@@ -27,6 +27,13 @@ tl::unexpected<Refusal> archive_is_damaged(const std::string& name, const std::s
       name, damage);
 }
 
+tl::unexpected<Refusal> archive_may_be_behind(const std::string& name) {
+  return refuse(Refusal::Kind::kConflict,
+                "{} was not stopped, since too few of its replicas answer to tell whether the "
+                "archive has all that it confirmed. With --force it is stopped all the same",
+                name);
+}
+
 }  // namespace
 
 void Stopper::start(const Guest& guest, Done<> done, const Actor& by, bool is_forced,
@@ -59,6 +66,10 @@ void Stopper::let_archive_catch_up(GuestId id, Order order) {
         if (end == ArchiveWait::End::kBehind)
           return waited.done(damage.empty() ? archive_is_behind(name)
                                             : archive_is_damaged(name, damage));
+        // A restore that replaces it has asked for what the archive has.
+        if (end == ArchiveWait::End::kNoLog && ArchiveWait::is_needed(*guest) &&
+            !waited.before_removal)
+          return waited.done(archive_may_be_behind(name));
         waited.had_log = waited.awaits_archive = end == ArchiveWait::End::kCaughtUp;
         fence(*guest, std::move(waited));
       });
