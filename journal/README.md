@@ -118,6 +118,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [The whole fleet, again](the-whole-fleet-again.md): after the mends of the meter, the leader and the generator.
 - [Earlier runs of the fleet](earlier-fleet-runs.md): 600 hosts before scheduled release, and 60 with the second schedule.
 - [Where the CPU goes](where-the-cpu-goes.md): v0.1.0's figures; wake-ups and our own checkpoints, not the interpreter.
+- [Speeds before the release](speeds-before-the-release.md): the two schedules, a skeleton, memory over an hour, and a gateway under a flood.
 - [Earlier speeds](earlier-speeds.md): the figures of older versions, on two kinds of machine, and a profile from before the schedule.
 - [A cadence for each guest](a-cadence-for-each-guest.md): a third more replies for the CPU, at 7 ms for quiet guests.
 - [Even ticks for quiet guests](even-ticks-for-quiet-guests.md): the cadence again, without a rate or a second delay.

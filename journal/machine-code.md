@@ -50,7 +50,7 @@ Beside the suites, the engines agreed on 4,000 of binaryen's programs, 1,000 sha
 
 ## In a cluster
 
-[The table](../docs/machine-code.md#what-it-gains) misses every target. We had chosen the clock from a warm replica, but a host takes about twice as long: 132 µs for Go, 182 for JavaScript and 254 for Hono.
+[The table](speeds-before-the-release.md#machine-code) misses every target. We had chosen the clock from a warm replica, but a host takes about twice as long: 132 µs for Go, 182 for JavaScript and 254 for Hono.
 We blamed replicas that shared cores. Ten cores for each cluster did not close the gap, and the cause is open. The cluster's load has other requests than transfers, and its hosts take checkpoints and sleep between ticks.
 
 | p99 in 10 s, ms | 1,664 mips | 2,100 | 2,600 |

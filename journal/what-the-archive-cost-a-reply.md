@@ -18,7 +18,7 @@ So hosts had lost nothing, and the difference is the archive. With three busy gu
 
 Runs of 10 s on quiet virtual machines of 32 cores, alternately within each table, with every reply checked. A figure in brackets is from a run in which the hypervisor took two cores or more.
 
-**Fewer frames for archivers.** [Packing at 32 KiB](a-gateways-tail.md#packing-for-the-archive) also *sent* at 32 KiB, so one busy guest had its archiver wake and sync on nearly every tick, like a fourth host. Packed entries now gather in the link until they weigh 512 KiB, the period ends, or something waits for them.
+**Fewer frames for archivers.** [Packing at 32 KiB](a-gateways-tail.md#packing-for-the-archive) also *sent* at 32 KiB, so one busy guest had its archiver wake and sync on nearly every tick, like a fourth host. Packed entries now gather in the link until they weigh 512 KiB, the period ends, or something waits for them. With one guest at 5,000 a second, side by side on the busy machine, the archiver's samples fell from 1,713 to 589. With all of this entry's changes that cluster gave 1.01, 1.02 and 1.03 times the replies per CPU-second, which is still 0.91, 0.94 and 0.93 of 377a8be6's.
 
 **Packing just after a tick's frames have left.** It had run in any poll, and the poll after a deadline comes before the replies are handed to the client threads. The period's timer fell anywhere. The core thread has about 3 ms with nothing to do after it seals, so both now run there. We chose that over another thread, which would cost a wake-up, and would have to keep a feed's messages in order.
 
@@ -54,3 +54,6 @@ To go by a thread's load would be better than either, but connections are opened
 | Pricing `chase 512 pages` | `chase 512 KiB` is as slow, and that is the real second-level cache, which [the wider model](a-wider-cache.md) takes to be free. |
 | [Waking hosts by the clock](pinning-loops.md#not-kept) | Still the best next step, at 10% of `everyday`. It changes when a late frame is read, and so the slips, which is no change for the eve of a release. |
 
+## The distance left
+
+[The release](../docs/performance.md) has 43 to 48% of the roofline of 6,800, 17,000 and 30,000. The aims of 1.5, 1.35 and 1.25 times 377a8be6 are missed. Its hosts are cheaper than that build's on `everyday`, by a sixth, and its gateways are a fifth dearer. So the gateway is where to look next.
