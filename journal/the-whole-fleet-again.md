@@ -52,3 +52,34 @@ The tenths show that the mends work. These remain, since their causes grow with 
 6. Does the loss of the leaders' machine pause a guest for over 2 s, when the new leader has 2,000 guests to take up? And do a zone and a cold start still hold, with four seats for large guests?
 
 The machines are those of the first run, with ten sets of archivers in place of seven.
+
+## What it showed
+
+It was 05a062f2, on 1,301 cores for 31 minutes: 665 core-hours. [The fleet's page](../docs/fleet.md) has the figures. Two machines came up with broken links. Before any load we replaced the one with hosts and dropped the other, which left 74 gateways.
+
+1. **None of 617 million checked replies was wrong.** The run with faults had 732 tries that got a right 410, and three generators got 38, 43 and 48 right 408s. The old generator would have counted each as wrong, and those bunches are much like its 51.
+   But 320,481 outcomes stayed unknown there, so 7% of that run's replies went unchecked. Asking again for 30 s was too short for generators that were up to 70 s behind.
+2. **No election came without a fault.** Deploying 2,000 guests took 80 to 125 s. No archiver was over 2.4 s behind.
+3. **68 healthy replicas were replaced with no fault,** 30 of them on one machine that lost 2.5 cores to its hypervisor. With faults it was 135, of which 56 were reserves that took a fourth seat after a repair and were then dropped. We left those in the count.
+4. **The median guest's p99 was 158 ms, against 80 at once.** The deadline went to its ceiling of 76 ms, and the median guest was still charged 380 bits an hour, against 843 before. Four guests reached the top rung.
+5. **The probe finished.** It decoded 56% by the guest's clock and 50% by reply times. The first has an upper bound of 63%, so the tool calls that claim open. The control reached 85%, short of the 90% that the tool asks.
+6. **The leaders' machine paused 20 guests for 2.1 to 3.4 s.** From the order to destroy it, the election took 2 s, the first repairs began a second later, and they ended 1.3 to 2.6 s after that. The zone took 24.5 s, against 16.5 before, and the cold start 17.2, against 16.
+
+### The storm of retries
+
+**The run with faults was far worse than the first one:** 1,087,714 requests timed out, against 74,928, and the median guest's p99 was 2.3 s, against 0.3. Clients made 157 million retries of 297 million requests. We did not run it again.
+
+| guess | evidence |
+| --- | --- |
+| The faults caused it. | No. It was under way in the first 15 s, before any. |
+| The hosts' machines were worse by then. | No. They lost as much as in the run with no faults, and a guest's p99 did not depend on how many of its seats were on bad ones. |
+| One gateway started it. | Likely. It lost 1.4 cores to its hypervisor from the start, where the worst in the two runs before lost 0.4 and 0.8. Those runs each had one gateway whose guests' p99 was 1.5 to 2.4 s, and it stayed with that one. |
+| Retries spread it. | Likely. After each timeout our client drops its connection and opens another to the next gateway, which passes the request on. Gateways took 106 cores against 68, and nearly all had a median p99 of over 0.5 s. The second tenth did the same at twice its load, and not with clients that wait 2 s and accept a refusal. But the zone's run had such clients, and 53 million retries. |
+| The meter kept it going. | Likely. Stalls at a gateway are charged to its guests, and 1,187 came to wait 256 ms or more, which is half of the clients' timeout. |
+
+So one run cannot say whether this code is worse than the last, or met a worse machine. The next steps would be to move guests off a starved gateway within seconds, to charge no guest for its gateway's stall, and to repeat the run with one gateway starved on purpose, which a tenth can do.
+
+### Also seen
+
+25 stops and two starts were under way when the leader's machine was destroyed. Nothing closed their connections, so each waited its full two minutes.
+In the zone's run, guests that call a partner answered 237 charges with 502, for an unknown outcome. No card was charged twice.

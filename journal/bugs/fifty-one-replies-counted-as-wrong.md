@@ -21,6 +21,7 @@ Its timeouts wait for that queue to empty. So a try could stay open for the whol
 | A 202, or another request's reply, by way of a retry that joins its original or is passed on | We read those paths. A join compares a hash of the key, the body and the kind of wait, and the relay numbers requests for each link. |
 
 The 408 fits best. The gateway looks every 3.75 s, and the generator threw away any answer later than 31 s, so it would see only about a quarter of them, and only from a connection stalled for a request's whole life. 51 is within one connection's streams.
+[The next run of the whole fleet](../the-whole-fleet-again.md#what-it-showed) bore that out, short of proof: three overloaded generators got 38, 43 and 48 such 408s, and no reply was wrong.
 
 ## Reproductions
 
