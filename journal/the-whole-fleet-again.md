@@ -28,3 +28,58 @@ It was cf314a74, at 100,000 requests a second, and took 25 core-hours.
 4. **The leaders' machine was destroyed under load,** and the longest pause came from the power cut instead. Nine of the 31 healthy replicas moved to restore three zones, which ten machines cannot keep while one is off. The other 22 fit that pattern, but their log lines went with the machine.
 
 **Our mistake.** A step that clears away leftover guests ran while two generators were still collecting replies. That cost the first run 64 timeouts and 5,452 unchecked replies.
+
+## A second tenth: the questions, written before the run
+
+Admission, the gateway's threads and the archive's feed have changed since. Before a hundred machines are spent on that code:
+
+1. Does it still serve every request on slow machines, at 100,000 a second and at twice that?
+2. What does a reply cost at 60 hosts, and what does a further one cost? The whole fleet is compared with the first figure, and the projection rests on the second.
+
+It was 4ff9421f, and took 15 core-hours. The median guest's p99 was 48 ms at 100,000 a second. Sixty replicas were replaced as late: all those of the one machine that lost 0.7 cores to its hypervisor.
+At twice the load the gateways gave first, at 25,000 requests a second each. Clients that accept a refusal got 2.8% of them. Clients that try again after 0.5 s made 10.5 million retries of 8.8 million requests, and 585 timed out.
+That was the best test of [the mended generator](bugs/fifty-one-replies-counted-as-wrong.md): it settled all 585, checked every reply, and found none wrong.
+
+## The whole fleet: the questions, written before the run
+
+The tenths show that the mends work. These remain, since their causes grow with the fleet.
+
+1. Is every one of 300 million replies right, now that all can be checked? The 51 came from one generator of 250.
+2. Does the leader last, with 600 hosts, 75 gateways and fifty deployments at once under load?
+3. Are at most 60 of 6,000 healthy replicas replaced? Ten machines are too few to say: one bad one is a tenth of them.
+4. What does the meter do to the p99, beside `--release at-once`, when one deadline serves a hundred unequal machines? Last time the tenth showed no harm and the whole fleet much.
+5. Is the probe at chance inside that load?
+6. Does the loss of the leaders' machine pause a guest for over 2 s, when the new leader has 2,000 guests to take up? And do a zone and a cold start still hold, with four seats for large guests?
+
+The machines are those of the first run, with ten sets of archivers in place of seven.
+
+## What it showed
+
+It was 05a062f2, on 1,301 cores for 31 minutes: 665 core-hours. [The fleet's page](../docs/fleet.md) has the figures. Two machines came up with broken links. Before any load we replaced the one with hosts and dropped the other, which left 74 gateways.
+
+1. **None of 617 million checked replies was wrong.** The run with faults had 732 tries that got a right 410, and three generators got 38, 43 and 48 right 408s. The old generator would have counted each as wrong, and those bunches are much like its 51.
+   But 320,481 outcomes stayed unknown there, so 7% of that run's replies went unchecked. Asking again for 30 s was too short for generators that were up to 70 s behind.
+2. **No election came without a fault.** Deploying 2,000 guests took 80 to 125 s. No archiver was over 2.4 s behind.
+3. **68 healthy replicas were replaced with no fault,** 30 of them on one machine that lost 2.5 cores to its hypervisor. With faults it was 135, of which 56 were reserves that took a fourth seat after a repair and were then dropped. We left those in the count.
+4. **The median guest's p99 was 158 ms, against 80 at once.** The deadline went to its ceiling of 76 ms, and the median guest was still charged 380 bits an hour, against 843 before. Four guests reached the top rung.
+5. **The probe finished.** It decoded 56% by the guest's clock and 50% by reply times. The first has an upper bound of 63%, so the tool calls that claim open. The control reached 85%, short of the 90% that the tool asks.
+6. **The leaders' machine paused 20 guests for 2.1 to 3.4 s.** From the order to destroy it, the election took 2 s, the first repairs began a second later, and they ended 1.3 to 2.6 s after that. The zone took 24.5 s, against 16.5 before, and the cold start 17.2, against 16.
+
+### The storm of retries
+
+**The run with faults was far worse than the first one:** 1,087,714 requests timed out, against 74,928, and the median guest's p99 was 2.3 s, against 0.3. Clients made 157 million retries of 297 million requests. We did not run it again.
+
+| guess | evidence |
+| --- | --- |
+| The faults caused it. | No. It was under way in the first 15 s, before any. |
+| The hosts' machines were worse by then. | No. They lost as much as in the run with no faults, and a guest's p99 did not depend on how many of its seats were on bad ones. |
+| One gateway started it. | Likely. It lost 1.4 cores to its hypervisor from the start, where the worst in the two runs before lost 0.4 and 0.8. Those runs each had one gateway whose guests' p99 was 1.5 to 2.4 s, and it stayed with that one. |
+| Retries spread it. | Likely. After each timeout our client drops its connection and opens another to the next gateway, which passes the request on. Gateways took 106 cores against 68, and nearly all had a median p99 of over 0.5 s. The second tenth did the same at twice its load, and not with clients that wait 2 s and accept a refusal. But the zone's run had such clients, and 53 million retries. |
+| The meter kept it going. | Likely. Stalls at a gateway are charged to its guests, and 1,187 came to wait 256 ms or more, which is half of the clients' timeout. |
+
+So one run cannot say whether this code is worse than the last, or met a worse machine. The next steps would be to move guests off a starved gateway within seconds, to charge no guest for its gateway's stall, and to repeat the run with one gateway starved on purpose, which a tenth can do.
+
+### Also seen
+
+25 stops and two starts were under way when the leader's machine was destroyed. Nothing closed their connections, so each waited its full two minutes.
+In the zone's run, guests that call a partner answered 237 charges with 502, for an unknown outcome. No card was charged twice.
