@@ -40,7 +40,11 @@ def attack(faults, named_episodes):
         print(f"{time.strftime('%T')} {name}", flush=True)
         faults.let_rungs_go()
         faults.episode = name
-        episode(faults)
+        try:
+            episode(faults)
+        except Stuck:
+            faults.close_claims()
+            raise
         if not faults.is_healed:
             faults.heal()
 

@@ -196,10 +196,14 @@ class Faults:
             self.await_restarts()
             window["recovered"] = bool(wait_for(self._mend, RECOVERY_SECONDS))
         self._doomed.clear()
-        self._held_up.close()
+        self.close_claims()
         if not window["recovered"]:
             raise Stuck(self.episode)
         self.is_healed = True
+
+    def close_claims(self):
+        """Of the gateways that have been lost or held up since the last healing."""
+        self._held_up.close()
 
     def let_rungs_go(self):
         """After an outage a guest holds its rung for up to 4 s. That is no pause of the next fault's."""

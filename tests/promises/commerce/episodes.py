@@ -157,8 +157,16 @@ def blackout(faults, _):
     faults.kill(*faults.cluster.nodes)
 
 
-def site_destroyed(faults, _):
+def site_destroyed(faults, guest):
     """Only the archivers' folders and the operator's credentials are left."""
+    def is_restored():
+        """A move that was cut short may finish from its file first. That guest must not be replaced."""
+        done = faults.cluster.tercet("restore", "--site")
+        faults.note("restore --site", done.stdout.strip(), done.stderr.strip())
+        return done.returncode == 0 or (
+            faults.episode.startswith("move_by_backup") and ": 1 guest was not restored" in done.stderr
+            and f"a guest named {guest['name']} exists" in done.stderr)
+
     with faults.claim("unlisted"), faults.claim("site_lost") as window:
         faults.kill(*faults.cluster.nodes)
         window["killed"] = monotonic()
@@ -166,7 +174,7 @@ def site_destroyed(faults, _):
             shutil.rmtree(faults.cluster.folder / part)
         faults.restart()
         faults.await_restarts()
-        await_recovery(faults, lambda: faults.operate("restore", "--site"))
+        await_recovery(faults, is_restored)
 
 
 def nothing(faults, _):
