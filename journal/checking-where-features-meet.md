@@ -30,6 +30,16 @@ The roll from the last release ran under `tercet bench`, whose clients have few 
   It also failed once at a load average of 271. Its probe's grace is 152 ms plus its rung's wait, and the delay is 200 ms, so one slip just before the fault rightly hides it. The short run now uses a probe with `--release at-once`, whose grace is fixed, and judges every request. The long run has both.
 - The last reading of the markers took 16 at a time, for 90 s at most. A guest that owed 77 bits waited 512 ms for each, so the reading was cut off and `answered` blamed requests that were 0.1 s old. It now takes 128 at a time.
 
+## The last check
+
+[The list of promises](../docs/promises.md#the-runs) has its runs. Three ran side by side, at a load average of 13 to 29 on 32 cores.
+
+- **Floods of a starved gateway were worse than in any earlier idle run**, and the cause is not traced. In one run both floods got no 503 at all, of 8,688 and 8,576 requests, and the first took a median of 14 s. The quiet guest's answers took 0.74 s at the median, and 4 tries in 10 timed out. Four lasting guests then owed 76 to 85 bits. The other run's floods were refused, and one of the two kept its bound. Start by comparing how many busy guests shared the gateway.
+- The four tries that failed `rotation-fails-nothing` all ended after 0.27 to 0.29 s on new connections, which fits their client's timeout of 0.3 s. That their guest's debt caused it is inferred.
+- The 2.17 s after a frozen machine, and the dropped learner, of the runs below did not recur.
+- `nothing-forgiven` took a status to be at most 1.5 s old. A leader that was paused for 0.7 s missed one report, so two were 2.0 s apart, and the debt had rightly fallen by 0.025 bits. The rule now also reads the reports' own times.
+- `--commerce` first stopped at its twelfth episode. A move had restored its guest from its file into the new site, so `restore --site` rightly declined to replace it, and the harness wanted success. It accepts that one refusal, and was run again with the same seed.
+
 ## Earlier long runs
 
 All were `--long --timed`, on 32 cores. Other work kept those busy, but in the last three. A whole run has 2.5 to 3.4 million requests and 700 to 850 faults and commands. None found an input that was lost or doubled, or a wrong reply.

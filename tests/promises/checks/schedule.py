@@ -218,7 +218,10 @@ def only_time_pays_off_bits(record):
     for guest in _scheduled(record):
         for earlier, later in pairwise(views[guest.name]):
             (then, before), (now, after) = earlier, later
-            least = before["bits_owed"] - (now - then + STATUS_AGE) / SECONDS_A_BIT
+            passed = now - then + STATUS_AGE
+            if before["epoch"] == after["epoch"]:  # A leader that was paused can miss a report.
+                passed = max(passed, (after["counted_for_ms"] - before["counted_for_ms"] + TICK_MS) / 1000)
+            least = before["bits_owed"] - passed / SECONDS_A_BIT
             least -= UNLOGGED_BITS * (before["epoch"] != after["epoch"])
             if after["bits_owed"] < least and \
                     not _lost_with_all_who_knew(record, views[guest.name], earlier, later) and \
