@@ -56,4 +56,9 @@ To go by a thread's load would be better than either, but connections are opened
 
 ## The distance left
 
-[The release](../docs/performance.md) has 43 to 48% of the roofline of 6,800, 17,000 and 30,000. The aims of 1.5, 1.35 and 1.25 times 377a8be6 are missed. Its hosts are cheaper than that build's on `everyday`, by a sixth, and its gateways are a fifth dearer. So the gateway is where to look next.
+[The release](../docs/performance.md) has 44 to 48% of the roofline of 6,800, 17,000 and 30,000. The aims of 1.5, 1.35 and 1.25 times 377a8be6 are missed. Its hosts are cheaper than that build's on `everyday`, by a sixth, and its gateways are a fifth dearer. So the gateway is where to look next.
+
+The first series on the release lost up to 4.7 cores to the hypervisor in many runs, which left `uneven` with no undisturbed pair. So we ran `uneven` and `busy` twice more, and `churn` and `lost-hosts` once more, on another machine. The page lists every run.
+An earlier build's `churn` had 22.0 and 22.6 ms in runs of 30 s, against 27.9 and 21.9 without an archiver, so we no longer blame the archive there. `lost-hosts` had 36.2 and 32.6, against 24.8 and 24.9.
+
+A rehearsal of the languages, on five cores for each cluster and before the last changes to admission, ended twice with a request that was never answered: Go with RS256, and JavaScript as machine code. The published runs have ten cores and 20 s in place of 30, and so do not show that this is mended.
