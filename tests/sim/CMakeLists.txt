@@ -219,3 +219,7 @@ add_test(NAME sim.planted-bugs-apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/planted
 add_test(NAME sim.same-seeds-same-runs
          COMMAND sh -c [[one=$("$0" --seeds 60 --jobs 1) && two=$("$0" --seeds 60 --jobs 2) &&
                          test "$one" = "$two"]] $<TARGET_FILE:simulate>)
+
+# See journal/bugs/two-seeds-in-two-hundred-thousand.md.
+tercet_open_bug(learner-stuck-at-an-undone-upgrade "every client to be answered"
+                --first 94016211 --seeds 1)
