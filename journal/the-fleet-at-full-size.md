@@ -48,3 +48,30 @@ The third had 2,000 ledgers and 18,000 tiny idle guests, with 2,000 starts and s
 | a tenant's status: median, p99 | 15, 179 ms | under 100 ms |
 
 The controllers' largest symbols were `TenantCost::of_pair` and lookups of guests. Each deployment is placed twice, and each guest is reported every second whether or not it has changed. Those two are next.
+
+## The release, measured again
+
+This was ef6afa3f, on an idle machine of 32 cores, one run each. Every balance was right.
+
+| fault | guests served again: median, longest | replicas begun, and needed | changes of gateway, and needed |
+| --- | --- | --- | --- |
+| A machine | 1.3, 1.5 s | 92 of 74 | 54 of 54 |
+| A cold start | 14.6, 14.7 s | | |
+| A zone | 7.2, 12.4 s | not counted | 706 of 632 |
+| Ten machines, on eight cores | 3.1, 17.7 s | 628 of 611 | 264 of 262 |
+
+**The run of the first three exited 1:** "etcd had compacted revisions that were not checked". After a cold start, the script takes up its watch of etcd only when that step has ended. That took 44 s here, and etcd keeps 30 s.
+So the zone's step checked no revision and counted no replica. The script should resume as soon as etcd is back, which is not mended. Until then, run `zone` with no `cold-start` before it. [The zone on real machines](the-whole-fleet-again.md) did check the rule.
+
+| 20,000 guests | measured | aim |
+| --- | --- | --- |
+| elections | none | none |
+| the leader's cores | 1.16 | under 1 |
+| a start: median, p99 | 0.54, 2.2 s | under 1 s at p99 |
+| a tenant's status: median, p99 | 11, 136 ms | under 100 ms |
+
+So placing each deployment once, and reporting only what has changed, did not bring those within their aims.
+After the loss of one machine a tenant's start took 4.1 s at the median, against 0.3 to 0.5 in the other runs. We did not trace that.
+
+The three scripts passed, side by side on 8, 8 and 16 cores. `own-modules-stretch-a-failover` had a longest pause of 1.5 s. On four busy cores it fails, and so does its control with one shared module.
+`zone-loss-sets-off-an-avalanche` made 341 changes of gateway, where about 340 were needed. `status-deposes-the-leader` caused no election.
