@@ -209,6 +209,7 @@ class AnothersGuest(Intrusion):
             _, revision = self.operators_etcd.items(config)[key]
             self.assertIsNone(self.proxies(self.keys("h4"), "h4")[0].write(key, None, revision), key)
         self.assertNoTokenOpens("c1", "DELETE /v1/guests/victim")
+        self.assertNoTokenOpens("c1", "DELETE /v1/guests/victim?force=true")
         self.assertNoTokenOpens("g1", "PUT /v1/fault")
         self.assertIsNone(self.pose_as_its_gateway(self.stolen))
         self.claim_a_later_replica(seal_key=b"")
@@ -219,7 +220,7 @@ class AnothersGuest(Intrusion):
         self.assertTrue(self.pose_as_its_gateway(self.keys("g1")))
         self.claim_a_later_replica((self.keys("c1") / "seal.key").read_bytes().strip())
         wait_until("it is suspended", lambda: self.operators_etcd.record(GUEST)["suspended"])
-        self.assertEqual(self.ask("c1", "DELETE /v1/guests/victim", self.cluster.token), 204)
+        self.assertEqual(self.ask("c1", "DELETE /v1/guests/victim?force=true", self.cluster.token), 204)
 
 
 class ItsOwnGuest(Intrusion):
