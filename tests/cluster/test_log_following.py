@@ -55,8 +55,14 @@ class LogFollowing(ClusterTest):
         cluster.deploy("diary", "diarist")
         self.write("first")
         [first] = wait_until("it has logged", lambda: cluster.report("logs", "diary"))
-        with concurrent.futures.ThreadPoolExecutor(20) as pool:
-            list(pool.map(self.write, ["x" * 500] * 2200))
-        entries = wait_until("the gap stands", lambda: cluster.report("logs", "diary", "--after", first["cursor"]))
+
+        def overflow():
+            """The log takes 250 KB a second, so one quick round does not fill its MiB."""
+            with concurrent.futures.ThreadPoolExecutor(20) as pool:
+                list(pool.map(self.write, ["x" * 500] * 2200))
+            found = cluster.report("logs", "diary", "--after", first["cursor"])
+            return found if found and found[0]["number"] > 2 else None
+
+        entries = wait_until("the gap stands", overflow)
         self.assertGreater(entries[0]["lost"], 0)
         self.assertEqual(entries[0]["number"], entries[0]["lost"] + 2)
