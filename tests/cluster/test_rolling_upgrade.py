@@ -13,7 +13,7 @@ from shops import PLANNER
 LAST_RELEASE = pathlib.Path(os.environ.get("TERCET_LAST_RELEASE", BUILD / "last-release"))
 TRANSFER = json.dumps({"from": 0, "to": 1, "amount": 5})
 CRASH = json.dumps({"crash": 1})
-NEWEST_FORMAT = 4
+NEWEST_FORMAT = 5
 
 
 class RollingUpgrade(ClusterTest):

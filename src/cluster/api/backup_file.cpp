@@ -15,7 +15,7 @@ namespace {
 constexpr ByteView kMagic = "TercetBk";
 // A backup of format 2 is one of format 3 that lacks some optional parts.
 constexpr uint32_t kOldestBackupFormat = number_of(Format::kSecond);
-constexpr uint32_t kNewestFormat = number_of(Format::kFourth);
+constexpr uint32_t kNewestFormat = number_of(Format::kFifth);
 constexpr size_t kChecksumSize = 32;
 constexpr size_t kMaxSettingsSize = 512 << 10;
 

@@ -16,7 +16,8 @@ enum class Format : uint8_t {
   kFirst = 1,
   kSecond,
   kThird,
-  kFourth,  // docs/rolling-upgrades.md lists what it added.
+  kFourth,
+  kFifth,  // format_rules.h lists what each added.
 };
 
 // The oldest in which a cluster and its replicas run.
@@ -40,14 +41,14 @@ inline bool is_readable_format(uint8_t number) {
   return number >= number_of(Format::kFirst) && number <= known_formats().newest;
 }
 
-// The last release calls a cluster's format kFirst while its etcd is new, or is being rebuilt.
+// Release 377a8be6 calls a cluster's format kFirst while its etcd is new, or is being rebuilt.
 constexpr uint8_t cluster_format_from(uint8_t number) {
   return number == number_of(Format::kFirst) ? number_of(kOldestFormat) : number;
 }
 
 // Ends the error for a cluster or a disk of a format that no longer runs.
 constexpr const char* kMigrationStep =
-    "run the last release (377a8be6) on every node first, until `tercet status --json` shows "
+    "run the release 377a8be6 on every node first, until `tercet status --json` shows "
     "format 3 for every guest and `tercet backup --all` has succeeded. See "
     "docs/rolling-upgrades.md";
 
