@@ -17,6 +17,7 @@ set_tests_properties(sanitized.seeds PROPERTIES LABELS compute PROCESSORS 4)
 foreach(test
     access.Access.test_every_route_refuses_a_missing_or_wrong_token
     admission.HostileModules.test_those_that_broke_the_parser_are_refused
+    call_results.Results.test_requests_that_are_sealed_with_a_large_result_get_their_own_replies
     commands.Commands.test_a_bad_deployment_is_refused_by_name
     commands.Commands.test_a_guest_that_exits_says_why_in_status_and_logs
     commands.Commands.test_a_module_of_several_mebibytes_works

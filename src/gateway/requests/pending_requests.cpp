@@ -4,6 +4,7 @@
 #include <span>
 
 #include "common/base/codec.h"
+#include "common/exchange/batch_places.h"
 #include "common/model/token_mark.h"
 
 namespace tercet::gateway {
@@ -67,6 +68,16 @@ PendingRequests::Batch PendingRequests::Batch::split_off(RealTime tick) {
   return later;
 }
 
+bool PendingRequests::Batch::has_clients_in_place(ByteView sealed) const {
+  BatchPlaces places(sealed);
+  for (const Client& client : clients) {
+    const BatchPlaces::Occupant occupant = places.next();
+    if (client.respond && occupant != BatchPlaces::Occupant{true, client.offset, client.size})
+      return false;
+  }
+  return true;
+}
+
 void PendingRequests::add(const ClientInput& input, Await await, Respond respond, Arrival arrival) {
   has_had_siblings_ |= arrival.token == kSiblingToken;
   Client client{std::move(respond), acknowledging_ ? await : Await::kReply,
@@ -99,8 +110,14 @@ Bytes PendingRequests::cut_large(size_t most, RealTime tick) {
 void PendingRequests::prepend_piece(Batch& batch, ByteView piece) {
   batch.inputs.insert(0, piece);
   for (Client& client : batch.clients) client.offset += piece.size();
-  if (large_.empty() || !large_.front().cutter.has_ended()) return;
+  if (first_whole_place(piece) == 0) return;
+  if (large_.empty() || !large_.front().cutter.has_ended()) {
+    // It ends a call's result, whose place has no client.
+    batch.clients.insert(batch.clients.begin(), Client{.await = Await::kReply});
+    return;
+  }
   batch.enter(std::move(large_.front().client), batch.inputs.size());
+  batch.clients.back().offset = 0;
   std::rotate(batch.clients.begin(), batch.clients.end() - 1, batch.clients.end());
   large_.erase(large_.begin());
 }
@@ -224,6 +241,12 @@ protocol::Sequencer::Inputs PendingRequests::take_batch(RealTime tick, ByteView 
 }
 
 void PendingRequests::sealed_as(const protocol::Entry& entry, RealTime now) {
+  // A reply goes to whoever has its place. If that may be a stranger, nobody gets one.
+  Batch misplaced;
+  if (!unsealed_.front().has_clients_in_place(entry.inputs.view())) [[unlikely]] {
+    std::swap(misplaced, unsealed_.front());
+    has_acknowledged_ = true;
+  }
   Batch& batch = sealed_.emplace_back(std::move(unsealed_.front()));
   unsealed_.pop_front();
   batch.id = entry.id();
@@ -236,6 +259,8 @@ void PendingRequests::sealed_as(const protocol::Entry& entry, RealTime now) {
   if (!std::exchange(is_next_batch_dismissed_, false) && !acknowledging_)
     note_unacknowledged(batch);
   drop_answered();
+  answer_all(std::move(misplaced),
+             {.verdict = Verdict::kUnknown, .reason = "the gateway has lost track of the request"});
 }
 
 void PendingRequests::note_overdue(RealTime sealed_before) {

@@ -125,9 +125,9 @@ class PendingRequests {
   };
   struct Batch {
     RealTime since;
-    Bytes inputs;               // Until it is sealed.
-    SharedBytes sealed_inputs;  // From then until it is overdue.
-    std::vector<Client> clients;
+    Bytes inputs;                 // Until it is sealed.
+    SharedBytes sealed_inputs;    // From then until it is overdue.
+    std::vector<Client> clients;  // By place, once it is sealed.
     size_t waiting = 0;
     bool acknowledges = false;  // Some client awaits only its saving.
     trace::EntryId id;
@@ -141,6 +141,8 @@ class PendingRequests {
     void sort(RealTime tick);
     // Removes those last.
     Batch split_off(RealTime tick);
+    // Whether replicas that read these bytes give each client's request that client's place.
+    bool has_clients_in_place(ByteView sealed) const;
   };
 
   struct LargeRequest {

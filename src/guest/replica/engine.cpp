@@ -4,6 +4,7 @@
 
 #include "common/base/codec.h"
 #include "common/base/format_rules.h"
+#include "common/exchange/batch_places.h"
 #include "common/exchange/problems.h"
 #include "common/exchange/siblings.h"
 #include "guest/replica/core_export.h"
@@ -106,13 +107,11 @@ void Engine::raise_format(Format format) {
 
 void Engine::join_pieces(Index batch, VirtualTime time, SharedBytes inputs, auto keep) {
   if (inputs.empty()) return;
-  InputId next = input_id(batch, 0);
+  const InputId next = input_id(batch, first_whole_place(inputs.view()));
   if (has_piece(inputs.view()) || !joiner_.empty()) [[unlikely]] {
     emitter_.on_large_body(time);
-    if (std::optional<SharedBytes> whole = joiner_.take(inputs)) {
-      if (!whole->empty()) keep(Inbox::Batch{next, time, std::move(*whole)});
-      ++next;
-    }
+    if (std::optional<SharedBytes> whole = joiner_.take(inputs); whole && !whole->empty())
+      keep(Inbox::Batch{input_id(batch, 0), time, std::move(*whole)});
     if (inputs.empty()) return;
   }
   keep(Inbox::Batch{next, time, std::move(inputs)});

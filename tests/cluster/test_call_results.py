@@ -1,0 +1,51 @@
+"""Each client gets its own bank's answer, whole, whatever other results come or stall beside it."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import ClusterTest, Outside, request
+
+
+def receipt(order):
+    """An order is "NAME SIZE"."""
+    return order.ljust(int(order.split()[1]), b".")
+
+
+class Receipts(Outside.Handler):
+    protocol_version = "HTTP/1.1"
+
+    def do_POST(self):
+        order = self.rfile.read(int(self.headers["Content-Length"]))
+        self.server.orders.append(order)
+        self.server.may_answer.wait()
+        self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % len(receipt(order)) + receipt(order))
+
+
+class Results(ClusterTest):
+    def setUp(self):
+        self.start(hosts=3, gateways=2)
+        self.bank = Outside(is_held=None)
+        self.bank.RequestHandlerClass = Receipts
+        self.bank.orders, self.bank.may_answer = [], threading.Event()
+        origin = self.enterContext(self.bank).origin
+        self.cluster.deploy("shop", "go_between", f"--env=BANK={origin}/", f"--allow-call={origin}")
+        self.pool = self.enterContext(ThreadPoolExecutor(400))
+        self.addCleanup(self.bank.may_answer.set)
+
+    def pay(self, name, size):
+        order = f"{name} {size}".encode()
+        reply = request("POST", self.cluster.nodes["g1"]["url"] + "/g/shop/", order)
+        if reply.status == 503:  # Not saved, on a busy machine.
+            time.sleep(0.1)
+            return self.pay(name, size)
+        return self.assertTrue(reply.body == receipt(order), f"{order} got {reply.status} {reply.body[:80]}")
+
+    def test_requests_that_are_sealed_with_a_large_result_get_their_own_replies(self):
+        self.bank.may_answer.set()
+        large = self.pool.submit(lambda: [self.pay(f"large-{number}", 2_000_000) for number in range(4)])
+        small = []
+        while not large.done():
+            small.append(self.pool.submit(self.pay, len(small), 50))
+            time.sleep(0.002)  # So that every batch has some, though replies are held.
+        for payment in (*small, large):
+            payment.result()
