@@ -24,8 +24,9 @@ void append_request_head(Bytes& out, const Request& request) {
 ClientConnection::ClientConnection(std::unique_ptr<net::Stream> stream, size_t body_limit,
                                    bool is_lenient)
     : stream_(std::move(stream)),
-      parser_(is_lenient ? Parser::Side::kLaxResponses : Parser::Side::kResponses, kHeadLimit,
-              body_limit) {
+      parser_(std::make_shared<Parser>(
+          is_lenient ? Parser::Side::kLaxResponses : Parser::Side::kResponses, kHeadLimit,
+          body_limit)) {
   stream_->start(*this);
 }
 
@@ -39,26 +40,28 @@ void ClientConnection::set_reading(bool reading) {
 
 void ClientConnection::on_bytes(ByteView bytes) {
   const auto alive = lifetime().observe();
+  const std::shared_ptr<Parser> parser = parser_;
   for (bool more = true; more && !alive.expired();) {
-    const Parser::Step step = parser_.advance(bytes);
+    const Parser::Step step = parser->advance(bytes);
     more = !bytes.empty() || step == Parser::Step::kHead;
     if (step == Parser::Step::kError) {
-      return on_error(fmt::format("bad response: {}", parser_.fault().reason));
+      return on_error(fmt::format("bad response: {}", parser->fault().reason));
     }
-    if (parser_.status() < 200) continue;
+    if (parser->status() < 200) continue;
     if (step == Parser::Step::kHead) on_head();
     if (step == Parser::Step::kMessage) {
       on_response();
       // Or each connection would keep its last body while it waits.
-      if (!alive.expired()) parser_.drop_body();
+      if (!alive.expired()) parser->drop_body();
     }
-    if (step == Parser::Step::kNeedsMore && parser_.is_inside_message()) on_part();
+    if (step == Parser::Step::kNeedsMore && parser->is_inside_message()) on_part();
   }
 }
 
 void ClientConnection::on_end() {
   const auto alive = lifetime().observe();
-  if (parser_.finish() == Parser::Step::kMessage) on_response();
+  const std::shared_ptr<Parser> parser = parser_;
+  if (parser->finish() == Parser::Step::kMessage) on_response();
   if (!alive.expired()) on_error("the server closed the connection");
 }
 

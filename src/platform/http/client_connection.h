@@ -14,7 +14,8 @@ namespace tercet::http {
 // Appends the request's head. Its target is a whole URL.
 void append_request_head(Bytes& out, const Request& request);
 
-// Reads responses off a stream. Destroying it is allowed inside its callbacks.
+// Reads responses off a stream. Destroying it is allowed inside its callbacks, and the views that
+// the parser has given stay valid until the callback returns.
 class ClientConnection : private net::Stream::Reader {
  public:
   ClientConnection(std::unique_ptr<net::Stream> stream, size_t body_limit, bool is_lenient = false);
@@ -22,7 +23,7 @@ class ClientConnection : private net::Stream::Reader {
 
   // Whether the server has sent anything, or closed, since its last response.
   bool has_unread() const {
-    return !stream_ || stream_->has_unread() || !parser_.is_between_messages();
+    return !stream_ || stream_->has_unread() || !parser_->is_between_messages();
   }
 
  protected:
@@ -38,7 +39,7 @@ class ClientConnection : private net::Stream::Reader {
 
   void write(ByteView head, ByteView body = {});
   void set_reading(bool reading);
-  Parser& parser() { return parser_; }
+  Parser& parser() { return *parser_; }
   const Lifetime& lifetime() const { return lifetime_; }
 
  private:
@@ -47,7 +48,7 @@ class ClientConnection : private net::Stream::Reader {
   void on_error(ByteView reason) override;
 
   std::unique_ptr<net::Stream> stream_;
-  Parser parser_;
+  const std::shared_ptr<Parser> parser_;  // It owns the response, so each delivery shares it.
   Lifetime lifetime_;
 };
 

@@ -10,6 +10,8 @@ namespace tercet::net {
 namespace {
 
 bool is_host_name(ByteView host) {
+  constexpr size_t kLongestName = 253;  // In the DNS, without a final dot.
+  if (host.size() > kLongestName + (host.ends_with('.') ? 1 : 0)) return false;
   return !host.empty() && std::ranges::all_of(host, [](char letter) {
     return absl::ascii_isalnum(letter) || letter == '.' || letter == '-' || letter == '_';
   });

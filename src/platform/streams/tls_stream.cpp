@@ -81,11 +81,18 @@ struct TlsSession {
     SSL_set_bio(ssl.get(), bio, bio);
   }
 
+  // Every operation on the session goes through this, which returns SSL_get_error()'s verdict.
+  // OpenSSL judges by a queue of errors that the whole thread shares, so one that anybody had left
+  // there would turn this session's "wait for more" into a failure.
+  int perform(auto operation, auto... arguments) const {
+    if (ERR_peek_error() != 0) ERR_clear_error();
+    return SSL_get_error(ssl.get(), operation(ssl.get(), arguments...));
+  }
+
   void step_handshake() {
     ciphertext.in = unread;
-    const int result = SSL_do_handshake(ssl.get());
-    const int status = SSL_get_error(ssl.get(), result);
-    failure = result == 1 ? "" : describe(status);
+    const int status = perform(SSL_do_handshake);
+    failure = status == SSL_ERROR_NONE ? "" : describe(status);
     if (status == SSL_ERROR_ZERO_RETURN) failure = kClosedInHandshake;
     unread = Bytes(std::exchange(ciphertext.in, {}));
   }
@@ -130,7 +137,8 @@ class TlsStream final : public Stream, private Stream::Reader {
     }
     if (check_host && X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), host.c_str()) != 1) {
       TERCET_CHECK(SSL_set1_host(session, host.c_str()) == 1);
-      SSL_set_tlsext_host_name(session, host.c_str());
+      // A name that TLS cannot carry is left out. No certificate will match it.
+      if (SSL_set_tlsext_host_name(session, host.c_str()) != 1) ERR_clear_error();
     }
     SSL_set_connect_state(session);
     // A hello costs a new key, and a dead node is dialled many times a second.
@@ -350,8 +358,9 @@ class TlsStream final : public Stream, private Stream::Reader {
     size_t filled = 0;
     do {
       if (room.size() < filled + kRecordSize) room.resize(filled + kRecordSize);
-      const int size = SSL_read(ssl(), room.data() + filled, kRecordSize);
-      if (size <= 0) return {ByteView(room).substr(0, filled), SSL_get_error(ssl(), size), true};
+      size_t size = 0;
+      const int status = session_->perform(SSL_read_ex, room.data() + filled, kRecordSize, &size);
+      if (status != SSL_ERROR_NONE) return {ByteView(room).substr(0, filled), status, true};
       filled += size;
     } while (!session_->ciphertext.in.empty() || SSL_has_pending(ssl()));
     return {ByteView(room).substr(0, filled)};
@@ -359,7 +368,8 @@ class TlsStream final : public Stream, private Stream::Reader {
 
   void encrypt(ByteView bytes) {
     size_t taken;
-    if (!bytes.empty() && SSL_write_ex(ssl(), bytes.data(), bytes.size(), &taken) != 1) {
+    if (!bytes.empty() &&
+        session_->perform(SSL_write_ex, bytes.data(), bytes.size(), &taken) != SSL_ERROR_NONE) {
       // Nothing may follow a gap in the stream.
       ERR_clear_error();
       below_->finish();
@@ -368,7 +378,7 @@ class TlsStream final : public Stream, private Stream::Reader {
 
   void say_farewell() {
     if (records_) return send_records([&](Bytes& out) { records_->seal_farewell(out); });
-    if (SSL_shutdown(ssl()) < 0) ERR_clear_error();
+    if (session_->perform(SSL_shutdown) != SSL_ERROR_NONE) ERR_clear_error();
   }
 
   template <class Seal>
