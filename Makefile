@@ -79,11 +79,12 @@ lint-tools:
 for-asan for-tsan: for-%:
 	$(MAKE) test-programs PRESET=$* WITH=
 
-# Rolling upgrades then start from a real build of the last release, and not from a stand-in.
+# Rolling upgrades then start from real builds of formats 3 and 4, and not from stand-ins.
 # Migrations start from one of format 2.
 for-last-release:
 	@tools/install-packages packages.txt <(echo git)
 	tests/last_release/build build-last-release
+	tests/last_release/build build-format4-release 7e8ce1c37f2b2d90ab9e06d20f54e7636de26504
 	tests/last_release/build build-format2-release 9f02c04a8adfca698d11426bd663f24888c2b3e3
 
 last-release:

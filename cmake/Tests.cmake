@@ -63,6 +63,7 @@ function(tercet_python_tests prefix)
                   PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/cluster:${PROJECT_SOURCE_DIR}/tests/tenant)
   if(last-release IN_LIST optional_suites)
     list(APPEND environment TERCET_LAST_RELEASE=${PROJECT_SOURCE_DIR}/build-last-release
+                            TERCET_FORMAT4_RELEASE=${PROJECT_SOURCE_DIR}/build-format4-release
                             TERCET_FORMAT2_RELEASE=${PROJECT_SOURCE_DIR}/build-format2-release)
   endif()
   configure_file(${CMAKE_CURRENT_FUNCTION_LIST_DIR}/PythonTests.cmake.in python_tests.cmake @ONLY)

@@ -5,15 +5,18 @@ add_library(calendar_ahead MODULE EXCLUDE_FROM_ALL calendar_ahead.c)
 add_library(slow_reads MODULE EXCLUDE_FROM_ALL slow_reads.c)
 add_dependencies(tests calendar_ahead slow_reads)
 
-# It stands for the last release: it neither reads nor writes the newest format.
+# They stand for the releases of formats 3 and 4: they neither read nor write a later one.
 tercet_program(last_release ${PROJECT_BINARY_DIR}/last-release EXCLUDE_FROM_ALL
                ${PROJECT_SOURCE_DIR}/src/common/base/format.cpp)
-target_compile_definitions(last_release PRIVATE TERCET_FORMATS_UNKNOWN=1)
-add_dependencies(tests last_release)
+target_compile_definitions(last_release PRIVATE TERCET_FORMATS_UNKNOWN=2)
+tercet_program(format4_release ${PROJECT_BINARY_DIR}/format4-release EXCLUDE_FROM_ALL
+               ${PROJECT_SOURCE_DIR}/src/common/base/format.cpp)
+target_compile_definitions(format4_release PRIVATE TERCET_FORMATS_UNKNOWN=1)
+add_dependencies(tests last_release format4_release)
 
 tercet_python_tests(cluster)
 
-# With a real build of the last release, the tests above take that. This keeps the stand-in tested.
+# With real builds of those releases, the tests above take them. This keeps the stand-in tested.
 if(last-release IN_LIST optional_suites)
   add_test(NAME cluster.rolling_upgrade.from_the_stand_in
            COMMAND Python3::Interpreter -B -m unittest --verbose test_rolling_upgrade.RollingUpgrade

@@ -9,16 +9,19 @@ from harness import BUILD, ClusterTest, Outside, fresh_key, wait_until, wasm
 from marks import quiet
 from shops import PLANNER
 
-# A real build of an earlier commit may be given instead.
+# Stand-ins for the releases of formats 3 and 4, unless real builds are given.
 LAST_RELEASE = pathlib.Path(os.environ.get("TERCET_LAST_RELEASE", BUILD / "last-release"))
+FORMAT4_RELEASE = pathlib.Path(os.environ.get("TERCET_FORMAT4_RELEASE", BUILD / "format4-release"))
 TRANSFER = json.dumps({"from": 0, "to": 1, "amount": 5})
 CRASH = json.dumps({"crash": 1})
 NEWEST_FORMAT = 5
 
 
 class RollingUpgrade(ClusterTest):
+    RELEASE, FORMAT = LAST_RELEASE, 3
+
     def setUp(self):
-        self.start(nodes_build=LAST_RELEASE, hosts=7, gateways=2, controllers=2)
+        self.start(nodes_build=self.RELEASE, hosts=7, gateways=2, controllers=2)
         self.cluster.deploy("quiet", "payments", "--env=MAY_CRASH=1", "--on=h1,h6,h7")
 
     def restart(self, node, build):
@@ -48,10 +51,10 @@ class RollingUpgrade(ClusterTest):
         self.restart_under_load(half, BUILD)
         self.crash()
         self.assertIn("c2 g2 h3 h4 h5 h7", self.cluster.run("status").stdout)
-        self.restart_under_load(reversed(half), LAST_RELEASE)
+        self.restart_under_load(reversed(half), self.RELEASE)
 
         self.restart_under_load(half + rest[:-1], BUILD)
-        self.assertEqual(self.formats(), {NEWEST_FORMAT - 1})
+        self.assertEqual(self.formats(), {self.FORMAT})
         self.restart_under_load(rest[-1:], BUILD)
         wait_until("all is in the new format", lambda: self.formats() == {NEWEST_FORMAT})
 
@@ -69,17 +72,21 @@ class RollingUpgrade(ClusterTest):
         wait_until("all is in the new format", lambda: self.formats() == {NEWEST_FORMAT})
         self.cluster.deploy("new", "probe")
         self.assertEqual([self.cluster.guest(name)["clock_format"] for name in ("quiet", "new")],
-                         [NEWEST_FORMAT - 1, NEWEST_FORMAT])
+                         [self.FORMAT, NEWEST_FORMAT])
         self.cluster.run("upgrade", "quiet", wasm("payments"))
         self.assertEqual(self.cluster.guest("quiet")["clock_format"], NEWEST_FORMAT)
 
         for node in ("c2", "g2", "h1"):
             self.cluster.kill(node)
             with self.assertRaisesRegex(AssertionError, f"uses format {NEWEST_FORMAT}|another release"):
-                self.cluster.up(nodes_build=LAST_RELEASE)
+                self.cluster.up(nodes_build=self.RELEASE)
             self.cluster.ended.add(node)
             self.cluster.up()
         self.assertEqual(self.cluster.insist("quiet", "GET", "/total").status, 200)
+
+
+class RollingUpgradeFromFormat4(RollingUpgrade):
+    RELEASE, FORMAT = FORMAT4_RELEASE, 4
 
 
 class CallingGuests(ClusterTest):

@@ -101,7 +101,8 @@ uint64_t upgrades_among_faults(uint64_t seed, bool tracing) {
 uint64_t new_format_among_faults(uint64_t seed, bool tracing) {
   Random random(seed * 37);
   Simulation::Setup setup = draw_setup_for_upgrades(seed, random);
-  --setup.fleet.formats.newest;
+  FormatRange& formats = setup.fleet.formats;
+  formats.newest = formats.oldest + seed % (formats.newest - formats.oldest);
   setup.needs_data_in_memory = true;
   Simulation run(seed, tracing, setup);
   Nemesis nemesis(run);

@@ -1,6 +1,6 @@
 #include "common/base/format.h"
 
-// Tests link a second program that knows one format fewer, and so stands for the last release.
+// Tests link programs that know fewer formats, and so stand for earlier releases.
 #ifndef TERCET_FORMATS_UNKNOWN
 #define TERCET_FORMATS_UNKNOWN 0
 #endif

@@ -113,8 +113,8 @@ TEST_F(Backups, GiveAWaitingRequestItsOriginalsBytesOnlyInTheThirdFormat) {
 class ForkedBackups : public Backups {
  protected:
   ForkedBackups() {
-    original_.replica().raise_format(Format::kFourth);
-    spec_.format = Format::kFourth;
+    spec_.format = std::max(spec_.format, Format::kFourth);
+    original_.replica().raise_format(spec_.format);
     spec_.allowed_calls = {"http://bank"};
     spec_.archive.value.restored_as = RestoredAs::kFork;
   }
