@@ -60,6 +60,11 @@ constexpr Rule sends_calls_at_most_once{Format::kFourth};
 constexpr Rule lists_unsent_epochs{Format::kFourth};
 // No poll ends a step of an upgrade, and an upgrade has UpgradeTerms.
 constexpr Rule upgrades_by_stated_steps{Format::kFourth};
+// Format 5's upgrades also await work that follows a reply, and take no file for proof that memory
+// may go. An old program drains with no call open too, and gets new secrets but no timers.
+constexpr Rule upgrades_without_guessing{Format::kFifth};
+// And a guest whose memory stays full is restarted. It goes by the format of its settings.
+constexpr Rule restarts_exhausted_guests{Format::kFifth};
 // A crash is undone though the guest has taken results since the request, and it gets those again.
 constexpr Rule redelivers_results{Format::kFourth};
 
