@@ -1,6 +1,7 @@
 """Each client gets its own bank's answer, whole, whatever other results come or stall beside it."""
 
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import ClusterTest, Outside, request
