@@ -12,9 +12,9 @@ constexpr Duration kTimeToRecoverLog = 3s;
 
 }  // namespace
 
-bool ArchiveWait::is_needed(const Guest& guest) {
-  return !guest.assignment().archivers.empty() && !guest.assignment().fresh && !is_halted(guest) &&
-         !(guest.is(GuestState::kServing) && guest.report->is_restoring);
+bool ArchiveWait::is_needed(const Guest& guest, const ArchiverSets& archivers) {
+  return archivers.archiving_of(guest) != Archiving::kNone && !guest.assignment().fresh &&
+         !is_halted(guest) && !(guest.is(GuestState::kServing) && guest.report->is_restoring);
 }
 
 bool ArchiveWait::is_halted(const Guest& guest) {
@@ -36,10 +36,12 @@ bool ArchiveWait::seems_behind(const Guest& guest) {
          guest.report->archive.value.behind.size() + archive_quorum(all) > all;
 }
 
-ArchiveWait::ArchiveWait(const cluster::Context& context, const ClusterState& state, GuestId guest,
-                         std::optional<Epoch> ended, bool had_log, OnEnd on_end)
+ArchiveWait::ArchiveWait(const cluster::Context& context, const ClusterState& state,
+                         const ArchiverSets& archivers, GuestId guest, std::optional<Epoch> ended,
+                         bool had_log, OnEnd on_end)
     : context_(context),
       state_(state),
+      archivers_(archivers),
       guest_(guest),
       ended_(ended),
       had_log_(had_log),
@@ -49,7 +51,7 @@ ArchiveWait::ArchiveWait(const cluster::Context& context, const ClusterState& st
 
 void ArchiveWait::ask() {
   const Guest* guest = state_.find(guest_);
-  if (!guest || !(is_needed(*guest) || is_halted(*guest))) return finish(End::kNoLog);
+  if (!guest || !(is_needed(*guest, archivers_) || is_halted(*guest))) return finish(End::kNoLog);
   const RealTime now = context_.loop.now();
   had_log_ |= gateway_saves(*guest);
   // Only a gateway that has tried can tell that the log is out of reach.
@@ -62,6 +64,8 @@ void ArchiveWait::ask() {
     return finish(has_copy(kSound) || !has_copy(kDamaged) ? End::kNoLog : End::kBehind);
   if (now - last_read_at_ > kTimeToCatchUp || now - began_ > kLongestRereading)
     return finish(End::kBehind);
+  if (archivers_.archiving_of(*guest) == Archiving::kUnknown)
+    return ended_ ? finish(End::kBehind) : next_round_->set(now + kBetweenArchiveRounds);
 
   const archive::AskCaughtUp question{succession_of(guest->record.spec), guest_,
                                       ended_.value_or(guest->assignment().epoch),

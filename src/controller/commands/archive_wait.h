@@ -5,7 +5,7 @@
 #pragma once
 
 #include "cluster/archive/archiver_poll.h"
-#include "controller/state/cluster_state.h"
+#include "controller/state/archiver_sets.h"
 
 namespace tercet::controller {
 
@@ -20,7 +20,7 @@ class ArchiveWait {
   using OnEnd = std::function<void(End)>;
 
   // False if the guest can have confirmed nothing that its archivers could yet be given.
-  static bool is_needed(const Guest& guest);
+  static bool is_needed(const Guest& guest, const ArchiverSets& archivers);
   // True if it will give them no more, but its hosts may have the only sound copies.
   static bool is_halted(const Guest& guest);
   // By its gateway's last report, which may be old.
@@ -30,8 +30,9 @@ class ArchiveWait {
   // With `ended`, it asks once whether they have that epoch to its end. Otherwise it gives them
   // some seconds to catch up with a guest that runs. Once its gateway has been seen to save, as
   // `had_log` says too, a later outage is taken to pass, and never ends the wait with kNoLog.
-  ArchiveWait(const cluster::Context& context, const ClusterState& state, GuestId guest,
-              std::optional<Epoch> ended, bool had_log, OnEnd on_end);
+  ArchiveWait(const cluster::Context& context, const ClusterState& state,
+              const ArchiverSets& archivers, GuestId guest, std::optional<Epoch> ended,
+              bool had_log, OnEnd on_end);
 
   // What an archiver has found wrong with its copy. Empty if nothing.
   std::string damage() const;
@@ -45,6 +46,7 @@ class ArchiveWait {
 
   const cluster::Context& context_;
   const ClusterState& state_;
+  const ArchiverSets& archivers_;
   const GuestId guest_;
   const std::optional<Epoch> ended_;
   bool had_log_;

@@ -42,7 +42,9 @@ void CommandHandler::stop(const std::string& name, const std::optional<std::stri
       found != parts_.state.quarantined().end() &&
       (!tenant || *tenant == found->second.spec.tenant)) {
     Action action{"stop", name, found->second.spec.tenant};
-    guest = parts_.quarantine.release_for_stop(name);
+    const Outcome<const Guest*> released = parts_.quarantine.release_for_stop(name, is_forced);
+    if (!released) return done(tl::unexpected(released.error()));
+    guest = *released;
     if (!guest) return note(std::move(action), std::move(done), by);
   }
   if (!guest || (tenant && *tenant != guest->tenant())) {

@@ -44,7 +44,7 @@ void Stopper::start(const Guest& guest, Done<> done, const Actor& by, bool is_fo
     return done(is_being_stopped(guest.name()));
   // No gateway takes an input before etcd says that the guest has started.
   if (guest.assignment().fresh) return finish(guest, std::move(done), by);
-  Order order{std::move(done), by, !is_forced && ArchiveWait::is_needed(guest),
+  Order order{std::move(done), by, !is_forced && ArchiveWait::is_needed(guest, parts_.archivers),
               std::move(before_removal), ArchiveWait::gateway_saves(guest)};
   // A large ledger serves on while its archivers reread it.
   const bool may_take_long =
@@ -57,7 +57,7 @@ void Stopper::start(const Guest& guest, Done<> done, const Actor& by, bool is_fo
 void Stopper::let_archive_catch_up(GuestId id, Order order) {
   const std::string name = parts_.state.find(id)->name();
   order.archive = std::make_unique<ArchiveWait>(
-      context_, parts_.state, id, std::nullopt, order.had_log,
+      context_, parts_.state, parts_.archivers, id, std::nullopt, order.had_log,
       [this, id, name](ArchiveWait::End end) {
         Order waited = std::move(catching_up_.extract(id).mapped());
         const std::string damage = std::exchange(waited.archive, nullptr)->damage();
@@ -66,9 +66,7 @@ void Stopper::let_archive_catch_up(GuestId id, Order order) {
         if (end == ArchiveWait::End::kBehind)
           return waited.done(damage.empty() ? archive_is_behind(name)
                                             : archive_is_damaged(name, damage));
-        // A restore that replaces it has asked for what the archive has.
-        if (end == ArchiveWait::End::kNoLog && ArchiveWait::is_needed(*guest) &&
-            !waited.before_removal)
+        if (end == ArchiveWait::End::kNoLog && ArchiveWait::is_needed(*guest, parts_.archivers))
           return waited.done(archive_may_be_behind(name));
         waited.had_log = waited.awaits_archive = end == ArchiveWait::End::kCaughtUp;
         fence(*guest, std::move(waited));
@@ -127,7 +125,8 @@ void Stopper::on_fenced(const Guest& guest, Stop& stop) {
     order.done(archive_is_behind(parts_.state.find(id)->name()));
   };
   if (!stop.order.awaits_archive) return conclude(ArchiveWait::End::kNoLog);
-  stop.order.archive = std::make_unique<ArchiveWait>(context_, parts_.state, guest.id(), stop.epoch,
+  stop.order.archive = std::make_unique<ArchiveWait>(context_, parts_.state, parts_.archivers,
+                                                     guest.id(), stop.epoch,
                                                      /*had_log=*/true, conclude);
 }
 

@@ -37,6 +37,7 @@ class Stopper {
     HeldNames& names;
     SlipShares& shares;
     ActionLog& actions;
+    const ArchiverSets& archivers;
   };
 
   // Called when the guest is fenced and archived. It is then deleted if `decide` is given no

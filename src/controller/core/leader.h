@@ -101,6 +101,7 @@ class Leader {
   Quarantine quarantine_;
   DamagedRecords damaged_;
   SlipShares shares_;
+  ArchiverSets archivers_{context_, mirror_, state_};
   Stopper stopper_;
   EnvKeyKeeper env_keys_;
   DeadlineKeeper deadlines_;
@@ -114,7 +115,6 @@ class Leader {
   ServingWaiters waiters_;
   Upgrader upgrader_;
   CommandHandler commands_;
-  ArchiverSets archivers_{context_, mirror_, state_};
   ArchiveRestorer archive_restorer_{context_, archivers_, state_, commands_};
   SiteRestorer site_restorer_{context_, {mirror_, chain_, state_, archivers_, quotas_}};
 };

@@ -39,9 +39,11 @@ void Quarantine::tick() {
 
 void Quarantine::survey() {
   next_survey_ = RealTime::max();
+  ++open_surveys_;
   context_.store.list(keys::kReplicaConfigs,
                       lifetime_.guard([this](const Result<Store::Listing>& placements) {
                         has_surveyed_ = true;
+                        --open_surveys_;
                         if (placements) return take_survey(*placements);
                         next_survey_ = context_.loop.now() + timings::kCommitLimit;
                       }));
@@ -138,11 +140,22 @@ void Quarantine::repair(const RebuildOrder& order, Done<RebuildReport> done) {
   });
 }
 
-const Guest* Quarantine::release_for_stop(const std::string& name) {
+Outcome<const Guest*> Quarantine::release_for_stop(const std::string& name, bool is_forced) {
+  if (open_surveys_ > 0 || next_survey_ != RealTime::max())
+    return refuse(Refusal::Kind::kNotYet, "the hosts of {} are not known yet: try again", name);
   const QuarantinedGuest guest = parts_.state.quarantined().at(name);
-  if (Outcome<Assignment> assignment = plan_repair(guest)) {
+  if (guest.config) {
+    Outcome<Assignment> assignment = plan_repair(guest);
+    TERCET_TRY(assignment);
     revive(*guest.config, std::move(*assignment));
     return parts_.state.find(name);
+  }
+  if (!is_forced) {
+    return refuse(Refusal::Kind::kConflict,
+                  "{} was not stopped, since all its records are damaged: it may still serve, and "
+                  "the archive may lack what it has confirmed. Have the operator restart its hosts "
+                  "and run `tercet rebuild`. With --force it is deleted all the same",
+                  name);
   }
   parts_.names.hold(name, guest.spec.tenant);
   for (const HostId& host : guest.hosts) {

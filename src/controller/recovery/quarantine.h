@@ -38,9 +38,9 @@ class Quarantine {
 
   // Writes the record again from a seat's replica config.
   void repair(const RebuildOrder& order, Done<RebuildReport> done);
-  // Returns the guest if it could be repaired, and must now be stopped like any other. Otherwise
-  // its records have been deleted.
-  const Guest* release_for_stop(const std::string& name);
+  // Repairs the guest and returns it, to be stopped like any other. One that cannot be repaired can
+  // be neither fenced nor waited for. If it `is_forced`, its records are deleted, and this is null.
+  Outcome<const Guest*> release_for_stop(const std::string& name, bool is_forced);
 
  private:
   void survey();
@@ -51,6 +51,7 @@ class Quarantine {
   const cluster::Context& context_;
   const Parts parts_;
   bool has_surveyed_;
+  size_t open_surveys_ = 0;
   RealTime next_survey_ = RealTime::max();
   Lifetime lifetime_;
 };

@@ -10,11 +10,20 @@ constexpr Duration kArchiverLookPeriod = 500ms;
 // A guest that runs already has its calls held until its archivers have fetched a snapshot.
 constexpr size_t kArchivedPerLook = 4;
 
+// To a guest that runs. The first archiver of a new set must not hold every guest's calls until the
+// second starts. While a set has a member too many, nobody knows which is to go.
+bool may_be_given(const ArchiverSets::Set& set, const GuestSpec& spec,
+                  const Assignment& assignment) {
+  const Archiving archiving = archiving_of(spec, assignment);
+  if (archiving == Archiving::kListed) return set.members.size() <= set.size;
+  return archiving == Archiving::kUnknown || set.has_quorum();
+}
+
 }  // namespace
 
 std::vector<ArchiverAddress> ArchiverSets::Set::for_assignment() const {
   std::vector<ArchiverAddress> all = members;
-  all.resize(size, {.id = "(missing)"});
+  all.resize(std::max(size, all.size()), {.id = kMissingArchiver});
   return all;
 }
 
@@ -25,7 +34,7 @@ ArchiverSets::ArchiverSets(const cluster::Context& context, const cluster::Mirro
     if (!format_rules::has_archive(assignment.format)) return;
     const std::map<std::string, Set> known = sets();
     const auto* set = set_for(known, spec, assignment);
-    if (!set) return;
+    if (!set || !(assignment.fresh || may_be_given(set->second, spec, assignment))) return;
     assignment.archivers = set->second.for_assignment();
     if (assignment.fresh) spec.archive.value.set = set->first;
   });
@@ -78,17 +87,16 @@ const std::pair<const std::string, ArchiverSets::Set>* ArchiverSets::set_for(
     return std::ranges::find_first_of(set.members, assignment.archivers, {}, &ArchiverAddress::id,
                                       &ArchiverAddress::id) != set.members.end();
   };
-  // A tenant's own set comes first. Rendezvous hashing spreads the rest.
+  // Calls leave only through a set with a quorum. Of those a tenant's own comes first, and
+  // rendezvous hashing spreads the rest.
   const auto rank = [&](const auto& set) {
-    return std::pair(!set.second.tenant.empty(), checksum(encode(set.first, spec.id)));
+    const auto& [name, each] = set;
+    return std::tuple(each.has_quorum(), !each.tenant.empty(), each.members.size() == each.size,
+                      checksum(encode(name, spec.id)));
   };
   const std::pair<const std::string, Set>* best = nullptr;
   for (const auto& set : sets) {
-    const auto& [name, each] = set;
-    const bool has_one = !named.empty() || !assignment.archivers.empty();
-    const bool is_usable =
-        has_one ? each.members.size() <= each.size : each.members.size() == each.size;
-    if (!is_usable || !may_have(name, each)) continue;
+    if (!may_have(set.first, set.second)) continue;
     if (!best || rank(set) > rank(*best)) best = &set;
   }
   return best;
@@ -96,6 +104,16 @@ const std::pair<const std::string, ArchiverSets::Set>* ArchiverSets::set_for(
 
 bool ArchiverSets::can_archive(const GuestSpec& new_guest) const {
   return format_rules::has_archive(state_.format()) && set_for(sets(), new_guest, {}) != nullptr;
+}
+
+Archiving ArchiverSets::archiving_of(const Guest& guest) const {
+  const Assignment& assignment = guest.assignment();
+  const Archiving recorded = tercet::archiving_of(guest.record.spec, assignment);
+  if (recorded != Archiving::kNone || !format_rules::has_archive(assignment.format))
+    return recorded;
+  // Settings of format 3 name no set, so only the log tells that such a guest had one.
+  const bool is_fed = guest.report && !guest.report->archive.value.behind.empty();
+  return is_fed || set_for(sets(), guest.record.spec, assignment) ? Archiving::kUnknown : recorded;
 }
 
 void ArchiverSets::tick() {
@@ -122,6 +140,7 @@ void ArchiverSets::assign_sets(const std::map<std::string, Set>& known) {
     const auto* set = set_for(known, guest.record.spec, assignment);
     if (!set || set->second.for_assignment() == assignment.archivers || guest.is_being_stopped ||
         !format_rules::has_archive(assignment.format) ||
+        !may_be_given(set->second, guest.record.spec, assignment) ||
         (assignment.archivers.empty() && ++newly_archived > kArchivedPerLook)) {
       continue;
     }

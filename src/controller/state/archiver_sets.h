@@ -6,6 +6,7 @@
 
 #include "cluster/archive/archiver_poll.h"
 #include "cluster/archive/health_watch.h"
+#include "common/model/archiving.h"
 #include "controller/state/cluster_state.h"
 
 namespace tercet::controller {
@@ -17,6 +18,7 @@ class ArchiverSets {
     std::string tenant;
     std::vector<ArchiverAddress> members;  // Those that have registered.
 
+    bool has_quorum() const { return members.size() >= archive_quorum(size); }
     // With an empty address for each of the others, which count towards the size of a quorum.
     std::vector<ArchiverAddress> for_assignment() const;
   };
@@ -30,12 +32,14 @@ class ArchiverSets {
   std::vector<ArchiverAddress> all() const;
   std::vector<ArchiverStatus> status() const;
   bool can_archive(const GuestSpec& new_guest) const;
+  // Not kNone if its gateway feeds an archive, or if it is still to be given a set.
+  Archiving archiving_of(const Guest& guest) const;
 
  private:
   std::vector<cluster::ArchiverRecord> records() const;
   void assign_sets(const std::map<std::string, Set>& known);
   void raise_refused_epochs();
-  // The set that the guest has or is to have. A guest is first given one only if that is complete.
+  // The set that the guest has or is to have. Null only if there is none for its tenant.
   static const std::pair<const std::string, Set>* set_for(const std::map<std::string, Set>& sets,
                                                           const GuestSpec& spec,
                                                           const Assignment& assignment);

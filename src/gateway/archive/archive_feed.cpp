@@ -5,6 +5,7 @@
 
 #include "common/base/codec.h"
 #include "common/base/probe.h"
+#include "common/model/archiving.h"
 
 namespace tercet::gateway {
 namespace {
@@ -55,8 +56,7 @@ void ArchiveFeed::close_feeds() {
 }
 
 void ArchiveFeed::reassign(const Assignment& assignment) {
-  // A rebuilt etcd may not know the archivers yet. Calls must wait for them all the same.
-  is_listed_ |= !assignment.archivers.empty() || !spec_.archive.value.set.empty();
+  is_listed_ |= archiving_of(spec_, assignment) != Archiving::kNone;
   if (!is_listed_) return;
   links_.subscribe(spec_.id, *this);
   seats_ = assignment.seats;
@@ -361,6 +361,7 @@ ArchiveReport ArchiveFeed::report(RealTime now) const {
     if (now - follower.caught_up_at > kLongArchiveLag || follower.replayable == 0)
       report.behind.push_back(follower.archiver.id);
   }
+  if (followers_.empty() && is_archived()) report.behind.emplace_back(kMissingArchiver);
   return report;
 }
 

@@ -215,6 +215,9 @@ void print_upgrade_under_way(const api::ClusterView& status) {
 
 void print_archive_lags(const api::ClusterView& status) {
   for (const api::GuestView& guest : status.guests) {
+    if (fleet::lacks_archivers(status, guest))
+      fmt::print("{} has no archivers, so a lost site would lose it. Start most of a set.\n",
+                 guest.name);
     if (guest.archive.lag_ms < 2000) continue;
     fmt::print("The archive is {:.0f} s behind {}, whose calls wait. See the archivers {}.\n",
                guest.archive.lag_ms / 1000, guest.name, fmt::join(guest.archive.behind, ", "));

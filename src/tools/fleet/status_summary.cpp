@@ -115,6 +115,11 @@ std::string describe_records(const api::ClusterView& status) {
 
 }  // namespace
 
+bool lacks_archivers(const api::ClusterView& status, const api::GuestView& guest) {
+  return guest.archive.archivers.empty() && guest.state != "quarantined" &&
+         !(status.archivers.empty() && guest.archive.behind.empty());
+}
+
 std::string summarize_status(const api::ClusterView& status) {
   using Guest = api::GuestView;
   std::vector<api::ReplicaView> replicas;
@@ -138,6 +143,7 @@ std::string summarize_status(const api::ClusterView& status) {
       {"Down:", name_nodes(all_nodes(status), is_down)},
       {"Draining:", name_nodes({status.hosts.begin(), status.hosts.end()}, drains)},
       {"Unavailable:", name_guests(status, is_out)},
+      {"Unarchived:", name_guests(status, std::bind_front(lacks_archivers, std::cref(status)))},
       {"On a rung:", name_guests(status, [](const Guest& guest) { return guest.rung > 0; })},
       {"Slowed:", name_guests(status, [](const Guest& guest) { return guest.slowed; })},
       {"Store full:", name_guests(status, [](const Guest& guest) { return guest.store_full; })},
