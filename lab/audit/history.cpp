@@ -5,6 +5,7 @@
 
 #include "common/base/overloaded.h"
 #include "common/base/replication.h"
+#include "common/model/seat_change.h"
 
 namespace tercet::audit {
 namespace {
@@ -103,7 +104,8 @@ class Clerk {
     const std::vector<HostId>& next_seats = seatings->second.back().next_seats;
     std::set<HostId> proposers;
     for (const auto& proposal : decided.proposals) proposers.insert(proposal.host);
-    if (!zone_mates_.empty() && proposers == std::set(zone_mates_.begin(), zone_mates_.end()))
+    if (!zone_mates_.empty() && proposers.size() > 1 &&
+        count_mates_once({proposers.begin(), proposers.end()}, zone_mates_) == 1)
       return false;  // They count as one copy.
     return next_seats.empty() || has_quorum_of(proposers, next_seats);
   }

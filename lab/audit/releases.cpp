@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "common/base/overloaded.h"
+#include "common/model/seat_change.h"
 #include "lab/audit/checks.h"
 
 namespace tercet::audit {
@@ -101,12 +102,11 @@ class ReleaseChecker {
   // The second copy is the second from the seats, and during a swap from the next seats too.
   void count(Ballot& ballot) {
     const auto enough_of = [&](const std::vector<HostId>& seats, const std::vector<HostId>& mates) {
-      const size_t copies = std::ranges::count_if(ballot.hosts, [&](const HostId* host) {
-        return seats.empty() || std::ranges::count(seats, *host) > 0;
-      });
-      const size_t of_mates = std::ranges::count_if(
-          ballot.hosts, [&](const HostId* host) { return std::ranges::count(mates, *host) > 0; });
-      return copies - of_mates / 2 >= history_.quorum();
+      std::vector<HostId> givers;
+      for (const HostId* host : ballot.hosts) {
+        if (seats.empty() || std::ranges::count(seats, *host) > 0) givers.push_back(*host);
+      }
+      return count_mates_once(givers, mates) >= history_.quorum();
     };
     const bool enough = seated_ ? enough_of(seated_->seats, mates_.of_seats) &&
                                       enough_of(seated_->next_seats, mates_.of_next_seats)

@@ -68,6 +68,10 @@ foreach(story upgrade-lost-module slow-suppliers four-seats-lose-a-host-in-a-mov
 endforeach()
 add_test(NAME sim.flood-on-slow-disks COMMAND simulate --story flood-on-slow-disks --seeds 6)
 add_test(NAME sim.zones COMMAND simulate --large --zones --first 2000170 --seeds 50)
+add_test(NAME sim.zones-of-three-seats COMMAND simulate --zones --first 2000170 --seeds 100)
+foreach(story zone-lost-after-an-outage lone-seat-fails)
+  add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 60)
+endforeach()
 add_test(NAME sim.zones-many-tenants COMMAND simulate --large --zones --story many-tenants --seeds 20)
 add_test(NAME sim.zones-after-a-race COMMAND simulate --zones --first 6401902 --seeds 1)
 # In this one the guest is busy for as long as its first median is moved, unless it starts idle.

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "common/base/format_rules.h"
+#include "common/model/seat_change.h"
+
 namespace tercet::sim {
 namespace {
 
@@ -123,14 +126,30 @@ void Custody::check_saved(GuestId guest, const Errand& errand) {
   if (!record || errand.order.action == kTallyCrash) return;
   // Nor has it the token of one that got 502 or 503, whether or not its client has heard that.
   if (errand.reply.empty() && clients_.history_of(guest).meets_trouble(errand)) return;
-  size_t copies = 0, mates = 0;
+  std::vector<HostId> holders;
+  std::set<std::string> zones;
+  const bool needs_two_zones =
+      has_three_zones() && format_rules::names_all_zone_mates(record->spec.format);
   for (const Member& seat : record->assignment.seats) {
     if (!holds(guest, seat.host, errand)) continue;
-    if (std::ranges::count(record->assignment.zone_mates, seat.host) > 0 && ++mates == 2) continue;
-    if (++copies == 2) return;
+    holders.push_back(seat.host);
+    zones.insert(fleet_.named(seat.host.value).zone);
+    if (count_mates_once(holders, record->assignment.zone_mates) >= kQuorum &&
+        (zones.size() > 1 || !needs_two_zones))
+      return;
   }
-  narration_.violation("{:x} is acknowledged, and durable on {} of the seats of guest {}",
-                       errand.order.token, copies, guest);
+  narration_.violation(
+      "{:x} is acknowledged, and durable on {} of the seats of guest {}, in {} zones",
+      errand.order.token, holders.size(), guest, zones.size());
+}
+
+// By the machines themselves, and not by the mates that the controller has named.
+bool Custody::has_three_zones() const {
+  std::set<std::string> zones;
+  for (const Machine* host : fleet_.with_role(Role::kHost)) {
+    if (!ever_forgotten_.contains(host->name)) zones.insert(host->zone);
+  }
+  return zones.size() >= 3;
 }
 
 void Custody::check_swap(const cluster::GuestRecord& record) {

@@ -23,6 +23,8 @@ class Custody {
   enum class Toll { kAtOnce, kAtNextStart };
   // Its current process, if any, proves nothing: only a later one reads the disk again.
   void note_damage(const Machine& host, Toll toll = Toll::kAtOnce);
+  // A zone whose hosts are all forgotten is no longer one of the cluster's.
+  void note_forgotten(const Machine& host) { ever_forgotten_.insert(host.name); }
 
   // Until forget_rot(), what this disk holds durably now is taken to be there, although its
   // snapshots are about to rot unseen. What it is yet to be given must be on it as ever.
@@ -47,6 +49,7 @@ class Custody {
   bool damaged(GuestId guest, const HostId& host) const;
   bool holds(GuestId guest, const HostId& host, const Errand& errand) const;
   void check_saved(GuestId guest, const Errand& errand);
+  bool has_three_zones() const;
   void check_swap(const cluster::GuestRecord& record);
 
   const Scheduler& scheduler_;
@@ -57,6 +60,7 @@ class Custody {
   mutable DecryptingReader disks_;
   std::map<Seat, Damage> damages_;
   std::set<std::string> ever_damaged_;
+  std::set<std::string> ever_forgotten_;
   std::set<std::pair<std::string, uint64_t>> before_rot_;  // Hosts, and requests' tokens.
   std::map<std::pair<GuestId, trace::EntryId>, Instant> sealed_;
 };

@@ -388,6 +388,7 @@ void Nemesis::destroy(Machine& host, Duration lasts) {
   simulation_.world.scheduler.after(1800ms, [this, &host, life = host.lives] {
     if (host.lives != life) return;
     TERCET_PROBE("fault: a host is forgotten");
+    simulation_.custody.note_forgotten(host);
     instruct([&host](auto& leader, auto done) { leader.forget(host.name, done); });
   });
 }

@@ -35,6 +35,7 @@
 #include "sim/slow_guests.h"
 #include "sim/upgrades_story.h"
 #include "sim/wrong_calendars.h"
+#include "sim/zone_stories.h"
 
 namespace tercet::sim {
 namespace {
@@ -751,6 +752,8 @@ constexpr std::array kStories = {
     Story{"leader-out-of-reach", 0, leader_out_of_reach},
     Story{"seat-lies-about-the-module", 0, seat_lies_about_the_module},
     Story{"zones-cut-apart", 0, zones_cut_apart},
+    Story{"zone-lost-after-an-outage", 0, zone_lost_after_an_outage},
+    Story{"lone-seat-fails", 0, lone_seat_fails},
     Story{"dawdling-learner", 0, dawdling_learner},
     Story{"dawdling-standby", 0, dawdling_standby},
     Story{"dawdling-racer", 0, dawdling_racer},

@@ -25,9 +25,11 @@ ptrdiff_t seats_on(const Assignment& assignment, const HostId& host) {
 
 bool has_sound_zone_mates(const Assignment& assignment) {
   const std::vector<HostId>& mates = assignment.zone_mates;
-  return mates.empty() ||
-         (assignment.has_four_seats() && mates.size() == 2 && mates[0] != mates[1] &&
-          seats_on(assignment, mates[0]) > 0 && seats_on(assignment, mates[1]) > 0);
+  const auto is_one_seat = [&](const HostId& mate) {
+    return seats_on(assignment, mate) > 0 && std::ranges::count(mates, mate) == 1;
+  };
+  return mates.size() != 1 && std::ranges::all_of(mates, is_one_seat) &&
+         can_save(assignment, [](const Member&) { return true; });
 }
 
 bool has_a_sound_change(const Assignment& assignment) {
@@ -88,7 +90,7 @@ Result<> check_guest(const std::string& name, const GuestRecord& record) {
   for (const HostId& host : assignment.forgotten) {
     if (seats_on(assignment, host) == 0) return fail("its forgotten seat {} is no seat", host);
   }
-  if (!has_sound_zone_mates(assignment)) return fail("its zone mates are not two of four seats");
+  if (!has_sound_zone_mates(assignment)) return fail("its zone mates do not fit its seats");
   return {};
 }
 

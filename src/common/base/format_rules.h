@@ -85,6 +85,8 @@ constexpr Rule takes_file_orders{Format::kFourth};
 
 // A standby is given a fourth seat once it has caught up, and a spec can ask for one.
 constexpr Rule has_fourth_seats{Format::kFourth};
+// Zone mates may be among three seats, and may be three, or two pairs.
+constexpr Rule names_all_zone_mates{Format::kFifth};
 
 // Hosts encrypt a replica's log and snapshots, and etcd has a new guest's environment encrypted.
 constexpr Rule encrypts_at_rest{Format::kFourth};

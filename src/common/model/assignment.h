@@ -121,8 +121,9 @@ struct Assignment {
   std::vector<ArchiverAddress> archivers;  // None if the guest is not archived. From format 4.
   // One of four seats, which is to go with no successor. There is no learner meanwhile.
   std::optional<HostId> retiring;
-  // None, or the two of four seats that share a zone. They count as one towards a quorum. So that
-  // zone never has the only copies of an input, and a new gateway can do without both.
+  // The seats that share a zone with another, zone by zone: see by_zone(). Those of one zone count
+  // as one towards a quorum. So no zone has the only copies of an input, and a new gateway can do
+  // without any one.
   std::vector<HostId> zone_mates;
   std::vector<HostId> next_zone_mates;  // After the change that is under way, if there is one.
 

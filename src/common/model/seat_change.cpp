@@ -30,6 +30,21 @@ Assignment with_change_made(Assignment assignment) {
   return assignment;
 }
 
+std::array<std::vector<HostId>, 2> by_zone(const std::vector<HostId>& zone_mates) {
+  if (zone_mates.size() != kMostSeats) return {zone_mates, {}};
+  return {{{zone_mates[0], zone_mates[1]}, {zone_mates[2], zone_mates[3]}}};
+}
+
+size_t count_mates_once(const std::vector<HostId>& hosts, const std::vector<HostId>& zone_mates) {
+  size_t count = hosts.size();
+  for (const std::vector<HostId>& zone : by_zone(zone_mates)) {
+    const size_t mates = std::ranges::count_if(
+        hosts, [&](const HostId& host) { return std::ranges::count(zone, host) > 0; });
+    if (mates > 1) count -= mates - 1;
+  }
+  return count;
+}
+
 std::optional<HostId> fourth_seat(const Assignment& assignment) {
   if (!assignment.has_four_seats()) return std::nullopt;
   return assignment.zone_mates.empty() ? assignment.seats.back().host
@@ -43,13 +58,12 @@ std::vector<HostId> first_three_seats(const Assignment& assignment) {
 }
 
 bool can_save(const Assignment& assignment, const std::function<bool(const Member&)>& is_there) {
-  size_t seats = 0, mates = 0;
+  std::vector<HostId> there;
   for (const Member& seat : assignment.seats) {
-    if (!is_there(seat)) continue;
-    ++seats;
-    mates += std::ranges::count(assignment.zone_mates, seat.host);
+    if (is_there(seat)) there.push_back(seat.host);
   }
-  return seats - mates / 2 >= std::min(assignment.seats.size(), kQuorum);
+  return count_mates_once(there, assignment.zone_mates) >=
+         std::min(assignment.seats.size(), kQuorum);
 }
 
 }  // namespace tercet

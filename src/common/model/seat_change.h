@@ -10,6 +10,7 @@
 // records with_change_made().
 #pragma once
 
+#include <array>
 #include <functional>
 #include <optional>
 
@@ -24,6 +25,11 @@ struct SeatChange {
 
 std::optional<SeatChange> pending_change(const Assignment& assignment);
 Assignment with_change_made(Assignment assignment);
+
+// Four mates are two pairs, and fewer are in one zone. Either list may be empty.
+std::array<std::vector<HostId>, 2> by_zone(const std::vector<HostId>& zone_mates);
+// How many of these hosts there are, if the mates of each zone count as one.
+size_t count_mates_once(const std::vector<HostId>& hosts, const std::vector<HostId>& zone_mates);
 
 // Which of four seats is the one more than three. Without it the others are in the most zones.
 std::optional<HostId> fourth_seat(const Assignment& assignment);

@@ -19,7 +19,9 @@ constexpr size_t kAll = std::numeric_limits<size_t>::max();
 
 // What the rule demands of a new guest.
 Spread least_spread(const Fleet& fleet) {
-  return {fleet.machines() >= kSeats ? kSeats : 1, fleet.zones_present() >= kSeats ? kSeats : 1};
+  const size_t zones_to_save = fleet.zones() >= kSeats ? kQuorum : 1;
+  return {fleet.machines() >= kSeats ? kSeats : 1,
+          fleet.zones_present() >= kSeats ? kSeats : zones_to_save};
 }
 
 // Best first. With two machines or two zones the rule asks nothing, but it is better to use both.
@@ -239,10 +241,14 @@ Result<> check_seats(const Fleet& fleet, const Start& start, const std::vector<P
       }
     }
   }
+  if (count_zones(fleet, seats) < std::min(seats.size(), least_spread(fleet).zones))
+    return fail("those hosts are all in one zone, and no input is saved in one zone alone");
   return {};
 }
 
 bool spreads_after_swap(const Fleet& fleet, const Replacement& replacement, Place learner) {
+  if (replacement.outside_zone_of && fleet.share_zone(*replacement.outside_zone_of, learner))
+    return false;
   return fleet.machines() < kSeats || machines_after_swap(fleet, replacement, learner) == kSeats;
 }
 
@@ -365,7 +371,7 @@ bool has_spare(const Fleet& fleet, GuestId guest, const Avoid& avoid) {
 std::string explain(const Fleet& fleet, const Start& start) {
   if (const auto shortage = explain_budgets(fleet, start.demand, start.seats, {})) return *shortage;
   if (first_triple(fleet, start, {}, {.machines = least_spread(fleet).machines}) &&
-      least_spread(fleet).zones == kSeats) {
+      least_spread(fleet).zones > 1) {
     return "the placement rule wants its three seats in different zones, and too few zones have a "
            "host that could take it: add hosts to the fullest zone, or stop a guest";
   }
@@ -379,6 +385,11 @@ std::string explain(const Fleet& fleet, const Replacement& replacement) {
   const auto own = [&](Place place) { return std::ranges::count(footprint.seats, place) != 0; };
   if (const auto shortage = explain_budgets(fleet, footprint.demand, 1, own)) {
     return "beside its own " + *shortage;
+  }
+  if (replacement.outside_zone_of &&
+      can_replace(fleet, {replacement.guest, replacement.leaving, replacement.vacates})) {
+    return "every host that could is in the zone of its other seats, and no input is saved in one "
+           "zone alone: start or add a host in another zone";
   }
   const auto acquainted = [&](Place place) { return !is_stranger(fleet, replacement, place); };
   if (!list_fitting(fleet, footprint.demand, acquainted, 1).empty()) {

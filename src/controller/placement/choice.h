@@ -1,7 +1,8 @@
 // Choosing hosts under the rule: any two guests share at most one host, learners included, and a
 // guest's seats are on different machines wherever the cluster has three. A new guest's
 // seats are in different zones too, while three are present. A replacement prefers that, but may
-// share a zone, since its guest is paused until it has a host.
+// share a zone, since its guest is paused until it has a host. In a cluster of three zones, no
+// guest is ever left to one.
 //
 // Every search here is complete: it finds hosts whenever the rule and the budgets allow any. Among
 // those it takes hosts that keep tenants apart (tenant_rules.h), and among those the emptiest.
@@ -42,6 +43,9 @@ struct Replacement {
   // The seat is down, and will be cut off while the learner is there. So the learner may share
   // another guest with it. Its pairs with the staying seats stay taken, in case it is needed back.
   bool vacates = false;
+  // A seat whose zone has all the living seats that stay. They can save nothing without a learner
+  // from another.
+  std::optional<Place> outside_zone_of;
 };
 
 std::optional<std::vector<Place>> choose_seats(const Fleet& fleet, const Start& start,
@@ -65,7 +69,7 @@ bool can_replace(const Fleet& fleet, const Replacement& replacement, const Avoid
 bool can_be_learner(const Fleet& fleet, const Replacement& replacement, Place place);
 // The hosts that could take the learner if `other` gave up its own, of those that this affects.
 std::vector<Place> freed_by(const Fleet& fleet, const Replacement& replacement, GuestId other);
-// Whether the seats would be on enough machines after the swap.
+// Whether the seats would be on enough machines, and in enough zones, after the swap.
 bool spreads_after_swap(const Fleet& fleet, const Replacement& replacement, Place learner);
 
 // The seats that stay, and are in the learner's zone.

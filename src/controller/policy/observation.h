@@ -11,6 +11,7 @@
 #include "controller/policy/gateway_share.h"
 #include "controller/policy/guest.h"
 #include "controller/policy/health.h"
+#include "controller/policy/zone_policy.h"
 
 namespace tercet::controller {
 
@@ -31,6 +32,7 @@ struct Observation {
   placement::Replacement replacing(const Guest& guest, const HostId& seat) const {
     placement::Replacement replacement{guest.id()};
     if (!guest.has_forgotten(seat)) replacement.leaving = fleet.find(seat);
+    replacement.outside_zone_of = find_only_zone(fleet, guest, seat);
     return replacement;
   }
 

@@ -155,8 +155,9 @@ AddLearner leave_room_for_others(const Observation& seen, const Guest& guest,
 std::optional<AddLearner> place_learner(const Observation& seen, const Guest& guest,
                                         const SeatNeed& wanted) {
   const auto will_do = [&](placement::Place place) {
-    return wanted.need > Need::kLate ||
-           keeps_zones(seen.fleet, seen.replacing(guest, wanted.seat), place);
+    const placement::Replacement replacement = seen.replacing(guest, wanted.seat);
+    return spreads_after_swap(seen.fleet, replacement, place) &&
+           (wanted.need > Need::kLate || keeps_zones(seen.fleet, replacement, place));
   };
   const auto standby = find_sound_standby(seen, guest);
   if (standby && will_do(*seen.fleet.find(*standby))) return AddLearner{*standby, wanted};
@@ -197,7 +198,7 @@ SeatAction decide_without_learner(const Observation& seen, const Guest& guest,
   std::optional<AddLearner> add = place_learner(seen, guest, wanted);
   // A fifth host must be a stranger to four, and a fourth only to three.
   const bool must_go = wanted.need == Need::kPlanned || wanted.need >= Need::kSilent;
-  if (!add && must_go && may_retire(guest, wanted.seat)) return Retire{wanted.seat};
+  if (!add && must_go && may_retire(seen.fleet, guest, wanted.seat)) return Retire{wanted.seat};
   // Nobody else is moved for a seat that is only late.
   if (!add) return is_late ? SeatAction(Wait{}) : SeekRoom{wanted};
   add->paid_from = account;
@@ -364,7 +365,7 @@ SeatAction decide_seats(const Observation& seen, const Guest& guest,
       !should_drop_standby(seen, guest))
     return RecordChange{};
   if (assignment.retiring)
-    return may_retire(guest, *assignment.retiring) ? SeatAction(Wait{}) : Retire{};
+    return may_retire(seen.fleet, guest, *assignment.retiring) ? SeatAction(Wait{}) : Retire{};
   if (needs_its_vacated_seat(seen, guest)) return DropLearner{};
   if (!has_its_log(guest)) return Wait{};
   return assignment.learner ? decide_with_learner(seen, guest, history, budget)

@@ -128,7 +128,9 @@ bool should_add_standby(const Observation& seen, const Guest& guest) {
 // The emptiest hosts are often those of a machine that has just vanished, and is not yet down.
 std::optional<placement::Place> find_standby_host(const Observation& seen, const Guest& guest,
                                                   const std::set<GuestId>& building) {
-  const placement::Replacement any_seat{guest.id()};
+  placement::Replacement any_seat{guest.id()};
+  if (const std::optional<Learner>& raced = guest.assignment().learner)
+    any_seat.outside_zone_of = find_only_zone(seen.fleet, guest, raced->replaces);
   const std::optional<placement::Place> learner = seen.fleet.footprint(guest.id()).learner;
   return choose_best_learner(seen.fleet, any_seat, [&](placement::Place place) {
     const auto is_built_beside = [&](GuestId other) {
@@ -156,9 +158,10 @@ bool should_drop_reserve(const Observation& seen, const Guest& guest) {
   return reserve && is_misplaced(seen, guest, reserve->member.host);
 }
 
-bool may_retire(const Guest& guest, const HostId& seat) {
+bool may_retire(const placement::Fleet& fleet, const Guest& guest, const HostId& seat) {
   const Assignment& assignment = guest.assignment();
   if (!assignment.has_four_seats() || assignment.learner || !guest.report) return false;
+  if (!keeps_two_zones_without(fleet, guest, seat)) return false;
   const size_t others = std::ranges::count_if(assignment.seats, [&](const Member& other) {
     return other.host != seat && guest.votes_on(other.host);
   });
@@ -167,7 +170,7 @@ bool may_retire(const Guest& guest, const HostId& seat) {
 
 std::optional<HostId> find_seat_to_retire(const Observation& seen, const Guest& guest) {
   for (const Member& seat : guest.assignment().seats) {
-    if (may_retire(guest, seat.host) && !is_well(seen, guest, seat.host) &&
+    if (may_retire(seen.fleet, guest, seat.host) && !is_well(seen, guest, seat.host) &&
         !is_worth_waiting_for(seen, guest, seat.host))
       return seat.host;
   }
@@ -182,30 +185,11 @@ bool can_wait_for_its_bad_seat(const Observation& seen, const Guest& guest) {
            (status.state == ReplicaState::kCatchingUp && !status.has_voted &&
             need_of(seen, guest, seat.host).need < Need::kSlow);
   };
-  return guest.assignment().has_four_seats() &&
-         std::ranges::count_if(guest.assignment().seats, does_well) == kSeats;
-}
-
-std::vector<HostId> choose_zone_mates(const placement::Fleet& fleet, const Guest& guest,
-                                      const Assignment& assignment) {
-  if (fleet.zones() == 0 || !(assignment.has_four_seats() || assignment.standby)) return {};
-  const std::vector<HostId> seats = with_change_made(assignment).seat_hosts();
-  if (seats.size() < kMostSeats) return {};
-  for (const HostId& seat : seats) {
-    std::vector<HostId> mates;
-    bool has_a_partner =
-        false;  // Or a guest that is down to one seat could never seat its learner.
-    for (const HostId& other : seats) {
-      const auto here = fleet.find(seat), there = fleet.find(other);
-      if (here && there && fleet.share_zone(*here, *there)) {
-        mates.push_back(other);
-      } else if (guest.replica_on(other).state != ReplicaState::kDown) {
-        has_a_partner = true;
-      }
-    }
-    if (mates.size() == 2 && (has_a_partner || !assignment.learner)) return mates;
-  }
-  return {};
+  const std::vector<Member>& seats = guest.assignment().seats;
+  if (seats.size() != kMostSeats || std::ranges::count_if(seats, does_well) != kSeats) return false;
+  // One that cannot be retired gets a learner in the end.
+  const HostId& bad = std::ranges::find_if_not(seats, does_well)->host;
+  return keeps_two_zones_without(seen.fleet, guest, bad) || is_worth_waiting_for(seen, guest, bad);
 }
 
 }  // namespace tercet::controller

@@ -51,14 +51,10 @@ bool should_drop_reserve(const Observation& seen, const Guest& guest);
 
 // It has four seats and no learner, and to do without this one would neither pause it nor leave
 // too few to save.
-bool may_retire(const Guest& guest, const HostId& seat);
+bool may_retire(const placement::Fleet& fleet, const Guest& guest, const HostId& seat);
 // One that may be retired, and is not worth waiting for.
 std::optional<HostId> find_seat_to_retire(const Observation& seen, const Guest& guest);
 // One of its four seats is in trouble, and the other three are well.
 bool can_wait_for_its_bad_seat(const Observation& seen, const Guest& guest);
-
-// What `assignment`, which the guest has or is about to have, needs as its next_zone_mates.
-std::vector<HostId> choose_zone_mates(const placement::Fleet& fleet, const Guest& guest,
-                                      const Assignment& assignment);
 
 }  // namespace tercet::controller

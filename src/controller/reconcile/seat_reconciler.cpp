@@ -204,7 +204,7 @@ void SeatReconciler::take_room_for_forgotten_seat(const Guest& guest) {
       return will_do ? std::vector{*place} : std::vector<placement::Place>();
     };
     const bool has_a_host = !search().empty() || find_sound_standby(seen, guest) ||
-                            may_retire(guest, seat) ||
+                            may_retire(seen.fleet, guest, seat) ||
                             find_host(seen, guest, seen.replacing(guest, seat), true);
     if (!has_a_host &&
         standbys_.make_way(seen.fleet.footprint(guest.id()), search) != StandbyKeeper::Room::kNone)

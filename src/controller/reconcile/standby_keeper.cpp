@@ -133,7 +133,7 @@ std::map<GuestId, Footprint> StandbyKeeper::with_fourths(const Yield& yields) co
     if (!footprint.fourth()) continue;
     const Guest& guest = *state_.find(id);
     const HostId& host = state_.fleet().host(*footprint.fourth()).id;
-    const bool can_go = footprint.standby || (may_retire(guest, host) &&
+    const bool can_go = footprint.standby || (may_retire(state_.fleet(), guest, host) &&
                                               guest.assignment().retiring.value_or(host) == host);
     if (can_go && (!yields || yields(guest))) guests[id] = footprint;
   }

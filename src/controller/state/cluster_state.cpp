@@ -229,6 +229,7 @@ void ClusterState::revive(GuestRecord record) {
   record.epoch_nonce = draw_nonce();
   amend_new_guest_(record.spec, record.assignment);
   Guest& guest = admit(std::move(record));
+  guest.record.assignment.next_zone_mates = choose_zone_mates(fleet_, guest, guest.assignment());
   write(nullptr, &guest.record);
 }
 
@@ -507,6 +508,9 @@ void ClusterState::rewrite(Guest& guest, GuestRecord record) {
     guest.standby = guest.reserve;
   }
   record.assignment.next_zone_mates = choose_zone_mates(fleet_, guest, record.assignment);
+  // No input has been accepted yet, so there is none to copy to another zone first.
+  if (guest.assignment().fresh && !record.assignment.extra())
+    record.assignment.zone_mates = record.assignment.next_zone_mates;
   withdraw(guest);
   const GuestRecord before = std::exchange(guest.record, std::move(record));
   enter(guest);

@@ -41,8 +41,8 @@ void Admission::on_backlog(OwnBacklog backlog, VirtualTime sampled_at, VirtualTi
                           sampled_at);
 }
 
-void Admission::set_voting_seats(Slots seats, Slots zone_mates) {
-  voting_.zone_mates = zone_mates & seats;
+void Admission::set_voting_seats(Slots seats, MatesByZone zone_mates) {
+  voting_.zone_mates = zone_mates;
   if (seats == voting_.seats) return;
   for (Slot slot = 0; slot < kSlots; ++slot) {
     if (!seats[slot]) seats_[slot] = {};

@@ -59,7 +59,7 @@ class Admission {
 
   // A longer allowance has room for a longer queue before the next cut.
   void set_allowance(Duration allowance) { allowance_ = allowance; }
-  void set_voting_seats(Slots seats, Slots zone_mates = {});
+  void set_voting_seats(Slots seats, MatesByZone zone_mates = {});
   void on_progress(Slot slot, const SeatProgress& progress, VirtualTime now);
   // Delivery has been held up for so long, until `end`.
   void on_stall(Duration length, VirtualTime end);

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <bitset>
 #include <optional>
 
@@ -26,6 +27,19 @@ Slots slots_where(Predicate holds) {
   return slots;
 }
 
+// The seats of each zone that has several: see Assignment::zone_mates.
+struct MatesByZone {
+  Slots first;
+  Slots second;
+
+  Slots all() const { return first | second; }
+  // How many of these seats add nothing to a mate of theirs.
+  size_t count_redundant(Slots seats) const {
+    const auto in = [&](Slots zone) { return std::max<size_t>((seats & zone).count(), 1) - 1; };
+    return in(first) + in(second);
+  }
+};
+
 // Any two seats, unless they are zone mates. Two of four are no majority, and two such pairs need
 // not meet. That is safe because each epoch has one gateway, and the logs that the next one reads
 // meet every pair: see covers_all_saved().
@@ -34,9 +48,8 @@ struct Quorum {
   // The seats that a change would leave. An old and a new pair need not meet: while etcd may record
   // the change at any moment, both must be had.
   std::optional<Slots> next_seats;
-  // See Assignment::zone_mates.
-  Slots zone_mates;
-  Slots next_zone_mates;
+  MatesByZone zone_mates;
+  MatesByZone next_zone_mates;
 
   Quorum before_change() const { return {.seats = seats, .zone_mates = zone_mates}; }
   Quorum after_change() const {
@@ -45,13 +58,18 @@ struct Quorum {
 
   // How many of the present seats these are. Zone mates together count as one.
   size_t count(Slots voters) const {
-    return (voters & seats).count() - (voters & zone_mates).count() / 2;
+    return (voters & seats).count() - zone_mates.count_redundant(voters & seats);
   }
   bool met_by(Slots voters) const {
     const auto is_enough_for = [&](const Quorum& one) {
       return one.count(voters) >= (one.seats.count() == 1 ? 1 : kQuorum);
     };
     return is_enough_for(*this) && (!next_seats || is_enough_for(after_change()));
+  }
+  // They are too few to save, being in one zone, yet enough to show that the seat outside it is
+  // wrong. No quorum could, since each has that seat.
+  bool are_a_majority_of_mates(Slots voters) const {
+    return 2 * (voters & seats).count() > seats.count() && !before_change().met_by(voters);
   }
 
   // The furthest point that a quorum has reached.
@@ -86,6 +104,9 @@ class Ballot {
       if (copies_[slot] && bloc_of(slot).count() > largest.count()) largest = bloc_of(slot);
     }
     return largest;
+  }
+  const T& value_of(Slots bloc) const {
+    return copies_.at(std::countr_zero(bloc.to_ulong())).value();
   }
 
  private:

@@ -133,12 +133,15 @@ void Checkpointer::stamp(Entry& entry, bool may_mark) const {
 bool Checkpointer::hear(Slot slot, const Checkpoint& hash, const Quorum& quorum) {
   if (hash.index <= agreed_) return true;
   Ballot<Checkpoint>& ballot = ballots_[hash.index];
-  if (!quorum.met_by(ballot.cast(slot, hash))) {
+  Slots bloc = ballot.cast(slot, hash);
+  if (!quorum.met_by(bloc)) {
     if ((ballot.voters() & quorum.seats) != quorum.seats) return true;
-    return Quorum{quorum.seats}.met_by(ballot.largest_bloc());
+    bloc = ballot.largest_bloc();
+    // Every seat has the entry, so no zone has it alone.
+    if (!quorum.are_a_majority_of_mates(bloc)) return Quorum{quorum.seats}.met_by(bloc);
   }
   agreed_ = hash.index;
-  unannounced_ = hash;
+  unannounced_ = ballot.value_of(bloc);
   const bool can_wait = announced_ >= snapshot_ && ballot.voters() == ballot.largest_bloc();
   announcement_due_ = last_anchor_ + (can_wait ? ages_.checkpoint / kLeewaysPerAge : 0ns);
   ballots_.erase(ballots_.begin(), ballots_.upper_bound(agreed_));

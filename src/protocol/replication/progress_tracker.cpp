@@ -54,7 +54,7 @@ ProgressTracker::Change ProgressTracker::apply(const Assignment& assignment) {
     change.seated[*slot] = stays && !seats_before[*slot] && is_seat(*slot);
   }
   change.unseated = seats_before & (change.left | ~quorum_.seats);
-  quorum_.zone_mates = slots_of(assignment.zone_mates);
+  quorum_.zone_mates = mates_of(assignment);
 
   learner_ = reserve_ = std::nullopt;
   if (change.seated.any()) learners_given_up_ = 0;
@@ -80,13 +80,18 @@ Slots ProgressTracker::slots_of(const std::vector<HostId>& hosts) const {
   return slots;
 }
 
+MatesByZone ProgressTracker::mates_of(const Assignment& assignment) const {
+  const auto [first, second] = by_zone(assignment.zone_mates);
+  return {slots_of(first), slots_of(second)};
+}
+
 void ProgressTracker::note_pending_change(const Assignment& assignment) {
   after_change_.reset();
   joiner_ = leaver_ = std::nullopt;
   const std::optional<SeatChange> pending = pending_change(assignment);
   if (!pending) return;
   const Assignment after = with_change_made(assignment);
-  after_change_ = {.seats = slots_of(after.seat_hosts()), .zone_mates = slots_of(after.zone_mates)};
+  after_change_ = {.seats = slots_of(after.seat_hosts()), .zone_mates = mates_of(after)};
   notice_ = {assignment.epoch, assignment.version, assignment.seat_hosts(),
              pending->leaver.value_or(HostId{}), pending->joiner.value_or(Member{}).host};
   if (pending->leaver) leaver_ = find(notice_.leaver);
@@ -284,16 +289,23 @@ void ProgressTracker::measure_pace(RealTime now) {
 void ProgressTracker::trace_seats(const Timing& timing, const Tracer& tracer) const {
   if (!tracer.enabled()) return;
   trace::Seated seated{shared_.last_session.epoch, timing};
-  trace::ZoneMates mates;
+  const auto hosts_of = [&](const MatesByZone& mates) {
+    std::vector<HostId> hosts;
+    for (const Slots zone : {mates.first, mates.second}) {
+      for (const Slot slot : order_) {
+        if (zone[slot]) hosts.push_back((*this)[slot].member().host);
+      }
+    }
+    return hosts;
+  };
   for (const Slot slot : order_) {
     const HostId& host = (*this)[slot].member().host;
     if (is_seat(slot)) seated.seats.push_back(host);
     if (slot == joiner_) seated.learner = host;
-    if (quorum_.zone_mates[slot]) mates.of_seats.push_back(host);
-    if (quorum_.next_zone_mates[slot]) mates.of_next_seats.push_back(host);
     if (quorum_.next_seats.value_or(Slots())[slot]) seated.next_seats.push_back(host);
   }
-  if ((quorum_.zone_mates | quorum_.next_zone_mates).any()) tracer.trace(mates);
+  if ((quorum_.zone_mates.all() | quorum_.next_zone_mates.all()).any())
+    tracer.trace(trace::ZoneMates{hosts_of(quorum_.zone_mates), hosts_of(quorum_.next_zone_mates)});
   tracer.trace(seated);
   for (const Slot slot : order_) {
     const Replicator& follower = (*this)[slot];

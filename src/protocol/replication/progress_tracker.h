@@ -142,6 +142,7 @@ class ProgressTracker {
   }
 
   Slots slots_of(const std::vector<HostId>& hosts) const;
+  MatesByZone mates_of(const Assignment& assignment) const;
   void note_pending_change(const Assignment& assignment);
   void name(const Learner& extra, Change& change);
 

@@ -520,15 +520,15 @@ void Sequencer::count_copy(Slot slot, Output& copy, RealTime now) {
   }
   const OutputVote::Tally tally = vote_.cast(slot, copy, tracker_.quorum());
   if (tally.disputed) checkpointer_.hurry();
-  if (!tally.passed) return;
-
-  if (is_anchored() && clock_.virtual_time(now) >= release_->late_from(copy))
-    ++counters_.missed_ticks;
-  if (copy.kind == OutputKind::kUpgrade) {
-    upgrades_.on_ended(copy.id, log_.last(), copy.payload.view());
-    checkpointer_.on_upgrade_ended();
+  if (tally.passed) {
+    if (is_anchored() && clock_.virtual_time(now) >= release_->late_from(copy))
+      ++counters_.missed_ticks;
+    if (copy.kind == OutputKind::kUpgrade) {
+      upgrades_.on_ended(copy.id, log_.last(), copy.payload.view());
+      checkpointer_.on_upgrade_ended();
+    }
+    effects_.on_voted(std::move(copy));
   }
-  effects_.on_voted(std::move(copy));
   for (const Slot other : tracker_.slots()) {
     if (!tally.outvoted[other] || !tracker_[other].is_admitted()) continue;
     TERCET_PROBE("sequencer: an output was outvoted");

@@ -23,7 +23,7 @@ class OutputVote {
   struct Tally {
     bool passed = false;
     bool disputed = false;  // Some copy differs from this one.
-    Slots outvoted;         // Whose copies differ from the one that passed.
+    Slots outvoted;  // Whose copies differ from the one that passed, or that most seats gave.
   };
 
   // An output that has passed is forgotten, so the caller casts no further copy of it.
@@ -37,7 +37,8 @@ class OutputVote {
     if (!quorum.met_by(alike)) {
       copies.push_back({slot, copy});
       waiting_bytes_[slot] += weight_of(copy);
-      return {.disputed = unlike.any()};
+      if (unlike.none()) return {};
+      return {.disputed = true, .outvoted = outvoted_by_mates(copies, quorum)};
     }
     for (const Copy& other : copies) waiting_bytes_[other.giver] -= weight_of(other.output);
     ballots_.erase(ballot);
@@ -100,6 +101,15 @@ class OutputVote {
     Slots givers;
     for (const Copy& copy : copies) givers[copy.giver] = copy.output == output;
     return givers;
+  }
+  static Slots outvoted_by_mates(const Copies& copies, const Quorum& quorum) {
+    Slots givers;
+    for (const Copy& copy : copies) givers.set(copy.giver);
+    for (const Copy& copy : copies) {
+      const Slots alike = givers_of(copy.output, copies);
+      if (quorum.are_a_majority_of_mates(alike)) return givers & ~alike;
+    }
+    return {};
   }
   void remove(Copies& copies, Slot slot) {
     const auto own = std::ranges::find(copies, slot, &Copy::giver);

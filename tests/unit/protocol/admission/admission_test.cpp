@@ -19,7 +19,7 @@ Told tell(const std::vector<double>& capacities, Duration span, int reports_in_a
           Slots zone_mates = {}) {
   constexpr Duration kTick = 8ms;
   Admission admission(kTick);
-  admission.set_voting_seats(Slots((1 << capacities.size()) - 1), zone_mates);
+  admission.set_voting_seats(Slots((1 << capacities.size()) - 1), {zone_mates});
   PerSlot<std::deque<std::pair<VirtualTime, double>>> queues;
   Told told;
   for (VirtualTime now; now < VirtualTime(span);) {

@@ -37,12 +37,12 @@ enum class Flaw { kNone, kReadsAnyTwo, kNoJointQuorum, kNoCatchingUp, kMatesSave
 
 // Hosts are alike, so all that is said of one is in its own bits, and states are sorted by those.
 struct Host {
-  uint16_t seat : 1 = 0, mate : 1 = 0;            // In etcd.
-  uint16_t next_seat : 1 = 0, next_mate : 1 = 0;  // Of the change that the gateway has prepared.
+  uint16_t seat : 1 = 0, mate : 2 = 0;            // In etcd.
+  uint16_t next_seat : 1 = 0, next_mate : 2 = 0;  // Of the change that the gateway has prepared.
   uint16_t log_epoch : 2 = 0, has_input : 1 = 0;
   uint16_t confirmed : 1 = 0;  // It has told the present gateway that it has the input.
   uint16_t faulty : 1 = 0;     // It is the liar, or its bad disk is yet to be filled again.
-  uint16_t unused : 7 = 0;
+  uint16_t unused : 5 = 0;
 };
 
 struct State {
@@ -69,8 +69,10 @@ struct State {
     const Slots next = where([](Host host) { return host.next_seat; });
     return {where([](Host host) { return host.seat; }),
             next.any() ? std::optional(next) : std::nullopt,
-            where([](Host host) { return host.mate; }),
-            where([](Host host) { return host.next_mate; })};
+            {where([](Host host) { return host.mate == 1; }),
+             where([](Host host) { return host.mate == 2; })},
+            {where([](Host host) { return host.next_mate == 1; }),
+             where([](Host host) { return host.next_mate == 2; })}};
   }
 };
 
@@ -82,6 +84,18 @@ const std::vector<Slots>& subsets_of(Slots all) {
     if ((Slots(bits) & ~all).none()) subsets.emplace_back(bits);
   }
   return subsets;
+}
+
+std::vector<MatesByZone> zonings_of(Slots seats) {
+  std::vector<MatesByZone> zonings;
+  for (const Slots mates : subsets_of(seats)) {
+    if (mates.count() == 1 || mates == seats) continue;
+    zonings.push_back({mates});
+    const Slots others = seats & ~mates;
+    if (mates.count() == 2 && others.count() == 2 && mates.to_ulong() < others.to_ulong())
+      zonings.push_back({mates, others});
+  }
+  return zonings;
 }
 
 class Model {
@@ -180,12 +194,11 @@ class Model {
     for (const Slots next_seats : subsets_of(Slots().set())) {
       if (next_seats.count() < kSeats || next_seats.count() > kMostSeats) continue;
       if ((next_seats & ~seats).count() > 1 || (seats & ~next_seats).count() > 1) continue;
-      for (const Slots mates : subsets_of(next_seats)) {
-        if (mates.any() && (mates.count() != 2 || next_seats.count() < kMostSeats)) continue;
+      for (const MatesByZone mates : zonings_of(next_seats)) {
         State next = state;
         for (Slot slot = 0; slot < kHosts; ++slot) {
           next.hosts[slot].next_seat = next_seats[slot];
-          next.hosts[slot].next_mate = mates[slot];
+          next.hosts[slot].next_mate = mates.second[slot] ? 2 : mates.first[slot];
         }
         next.change_awaits_input = state.has_input;
         // Once the input is sealed, nothing can come of a wait between these two steps.
@@ -295,7 +308,7 @@ TEST(SeatModel, ZoneMatesMustNotSave) { EXPECT_TRUE(is_noticed(Flaw::kMatesSave)
 TEST(SeatModel, ARestartedSeatMayBeOld) { EXPECT_TRUE(is_noticed(Flaw::kTrustsOldDisks)); }
 
 TEST(SeatModel, AnyOneZoneCanBeLostWithTheGateway) {
-  const Quorum quorum{.seats = 0b1111, .zone_mates = 0b1100};
+  const Quorum quorum{.seats = 0b1111, .zone_mates = {0b1100}};
   for (const Slots zone : {Slots(0b0001), Slots(0b0010), Slots(0b1100)}) {
     const Slots left = quorum.seats & ~zone;
     EXPECT_FALSE(quorum.met_by(zone));
