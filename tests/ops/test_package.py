@@ -110,6 +110,22 @@ class Package(unittest.TestCase):
         self.addCleanup(process.kill)
         return process
 
+    def test_each_node_has_a_user_of_its_own(self):
+        units = shutil.copytree(self.root / "usr/lib/systemd/system", self.folder / "users")
+        for unit in units.glob("*.service"):
+            unit.write_text(unit.read_text().replace("ExecStart=tercet", "ExecStart=/bin/true"))
+        nodes = ["m1-h1", "m1-g1", "m1.east-h1", "m1.east-h2", "m" * 30 + "-h1", "m" * 30 + "-h2"]
+        for node in nodes:
+            (self.folder / "ids" / node).mkdir(parents=True)
+        environment = {**os.environ, "SYSTEMD_UNIT_PATH": f"{units}:", "SYSTEMD_LOG_LEVEL": "debug",
+                       "TERCET_SETTINGS": str(self.folder / "ids")}
+        run(self.root / "usr/lib/systemd/system-generators/tercet-users", units, env=environment)
+        users = set()
+        for node in nodes:
+            loaded = run("systemd-analyze", "verify", f"tercet-node@{node}.service", env=environment)
+            users.add(re.search(r"\sUser: ([\w-]{1,31})\n", loaded)[1])
+        self.assertEqual(len(users), len(nodes))
+
     def test_systemd_never_gives_up_on_a_node(self):
         for role in ("host", "gateway", "controller", "archiver", "node"):
             unit = self.unit(role, "one")
