@@ -11,7 +11,7 @@
 #include "cluster/membership/record_checks.h"
 #include "common/base/compression.h"
 #include "common/base/format_rules.h"
-#include "common/base/json.h"
+#include "common/base/json_members.h"
 #include "common/model/caller_identity.h"
 #include "common/spec/data_quota.h"
 #include "controller/commands/host_name.h"
@@ -76,8 +76,7 @@ Result<> parse_upload(ByteView body, Parts&... parts) {
     Result<> read = check_settings_are_short(value);
     if (read && (std::same_as<Parts, api::DeployRequest> || ...))
       read = check_token_is_not_empty(value);
-    static_cast<void>((read && ... && (read = json::from_value(value, parts))));
-    return read;
+    return read.and_then([&] { return json::read_strictly(value, parts...); });
   });
 }
 

@@ -18,11 +18,15 @@ ManagementApi::ManagementApi(node::Node& node, Controller& controller)
 }
 
 void ManagementApi::add(const api::AdminRoute& route, node::Router::Handler handler) {
-  const auto if_leading = [this, handler = std::move(handler)](const node::Exchange& exchange) {
+  const bool only_reads = std::string_view(route.method) == "GET";
+  const auto if_leading = [this, only_reads,
+                           handler = std::move(handler)](const node::Exchange& exchange) {
     if (exchange.tenant && !allowance_of(*exchange.tenant).take(node_.loop().now())) {
       return exchange.responder.send_problem(429, "too many requests: slow down",
                                              "Retry-After: 1\r\n");
     }
+    if (!only_reads && exchange.query.size() > 1)
+      return exchange.refuse(400, "this verb takes no parameters, and was given " + exchange.query);
     controller_.leads() ? handler(exchange) : refuse(exchange, {Refusal::Kind::kNotLeader});
   };
   node_.router().add(route, if_leading);

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "cluster/api/verbs.h"
+#include "common/base/json_members.h"
 #include "common/base/token_bucket.h"
 #include "controller/core/controller.h"
 #include "controller/main/answer_pacer.h"
@@ -52,10 +53,12 @@ class ManagementApi {
   template <class Body, class Answer, class Handler>
   void serve(const api::ApiVerb<Body, Answer>& verb, Handler handler) {
     add(verb, [this, handler](const node::Exchange& exchange) {
-      std::optional<Body> request = Body{};
-      if constexpr (!std::same_as<Body, api::NoBody> && !std::same_as<Body, Bytes>)
-        request = exchange.parse_body<Body>();
-      if (!request) return;
+      Result<Body> request = Body{};
+      if constexpr (!std::same_as<Body, Bytes>) {
+        if (!exchange.has_short_body()) return;
+        request = read_body<Body>(exchange.body.view());
+      }
+      if (!request) return exchange.refuse(400, request.error().message);
       const VerbCall<Body, Answer> call{exchange, std::move(*request), answer<Answer>(exchange)};
       handler(call);
     });
@@ -79,6 +82,19 @@ class ManagementApi {
   AnswerPacer& pacer() { return pacer_; }
 
  private:
+  template <class Body>
+  static Result<Body> read_body(ByteView text) {
+    if constexpr (std::same_as<Body, api::NoBody>) {
+      if (text.empty()) return Body{};
+      const Result<json::Value> given = json::parse_value(text);
+      TERCET_TRY(given);
+      TERCET_TRY(json::check_members(*given, {}));
+      return Body{};
+    } else {
+      return json::parse_strictly<Body>(text);
+    }
+  }
+
   // The leader also detects failures, so no tenant may keep it busy.
   TokenBucket& allowance_of(const std::string& tenant);
   void add(const api::AdminRoute& route, node::Router::Handler handler);

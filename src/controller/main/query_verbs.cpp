@@ -37,7 +37,10 @@ QueryVerbs::QueryVerbs(ManagementApi& api, const Timing& usual) : api_(api), usu
                             controller_.leader()->admin);
     }));
   });
-  api.serve(verbs::kFileTicket, [this](auto& call) { relay(call, "file-ticket"); });
+  api.serve(verbs::kFileTicket, [this](auto& call) {
+    const node::Exchange exchange = call;
+    record(exchange, "files", {}, [this, exchange] { relay(exchange, "file-ticket"); });
+  });
   api.serve(verbs::kHeldCalls, [this](auto& call) { relay(call, "calls"); });
   api.serve(verbs::kDecideCall, [this](auto& call) { decide_call(call, call.request); });
   api.serve(verbs::kDecisions, [this](auto& call) { relay(call, "decisions"); });
@@ -98,12 +101,17 @@ void QueryVerbs::print_status() {
       });
 }
 
-// A sending is recorded before the gateway hears of it, and only if that gateway has just answered.
+// A decision is recorded before the gateway hears of it, and only if that gateway has just
+// answered.
 void QueryVerbs::decide_call(const node::Exchange& exchange, const api::CallDecisions& decisions) {
   if (decisions.calls.empty() || decisions.calls.size() > api::CallDecisions::kMost)
     return exchange.refuse(400, fmt::format("give 1 to {} calls", api::CallDecisions::kMost));
-  std::set<uint64_t> to_send;
+  std::set<uint64_t> to_send, answered;
   for (const api::CallDecision& call : decisions.calls) {
+    if (!call.status && !call.body.empty())
+      return exchange.refuse(400,
+                             fmt::format("call {} has a body, and so needs a status", call.number));
+    if (call.status) answered.insert(call.number);
     if (!call.status) to_send.insert(call.number);
   }
   const auto first = std::make_shared<std::vector<uint64_t>>();
@@ -112,13 +120,30 @@ void QueryVerbs::decide_call(const node::Exchange& exchange, const api::CallDeci
     recorded ? relay(exchange, "calls", json::print(told))
              : api_.refuse(exchange, recorded.error());
   };
-  if (to_send.empty()) return tell_gateway({});
-  relay(exchange, "calls", {}, [=, this] {
+  const auto record_sendings = [=, this] {
+    if (to_send.empty()) return tell_gateway({});
     if (const auto guest = api_.find_sound_guest(exchange); !guest)
       return api_.refuse(exchange, guest.error());
     controller_.change_hold(exchange.name, HoldChange::send(to_send, first), tell_gateway,
                             exchange.by);
+  };
+  relay(exchange, "calls", {}, [=, this] {
+    if (answered.empty()) return record_sendings();
+    record(exchange, "answer-call",
+           fmt::format("{} of the calls {} to {}", answered.size(), *answered.begin(),
+                       *answered.rbegin()),
+           record_sendings);
   });
+}
+
+void QueryVerbs::record(const node::Exchange& exchange, const char* verb, const std::string& detail,
+                        const Task& then) {
+  const Outcome<GuestStatus> guest = api_.find_sound_guest(exchange);
+  if (!guest) return api_.refuse(exchange, guest.error());
+  const auto go_on = [=, this](const Outcome<>& recorded) {
+    recorded ? then() : api_.refuse(exchange, recorded.error());
+  };
+  controller_.note({verb, exchange.name, guest->spec.tenant, detail}, go_on, exchange.by);
 }
 
 void QueryVerbs::relay(const node::Exchange& exchange, const char* topic, ByteView posted,

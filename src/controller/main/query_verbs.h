@@ -19,6 +19,9 @@ class QueryVerbs {
   void print_status();
   // If not, it has said so.
   bool may_read_history(const node::Exchange& exchange) const;
+  // Runs `then` once the history has this action on the guest.
+  void record(const node::Exchange& exchange, const char* verb, const std::string& detail,
+              const Task& then);
   void decide_call(const node::Exchange& exchange, const api::CallDecisions& decisions);
   // Passes on what the guest's gateway knows of it, or with `instead` only its refusal.
   void relay(const node::Exchange& exchange, const char* topic, ByteView posted = {},

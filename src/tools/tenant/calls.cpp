@@ -4,6 +4,7 @@
 #include <absl/strings/strip.h>
 
 #include "common/base/json.h"
+#include "common/base/json_members.h"
 #include "tools/command/common.h"
 #include "tools/tenant/commands.h"
 #include "tools/tenant/review.h"
@@ -106,8 +107,10 @@ Result<std::vector<api::CallDecision>> read_decisions(const std::string& file) {
        absl::StrSplit(absl::StripPrefix(*text, "\xEF\xBB\xBF"), '\n')) {
     ++number;
     if (absl::StripAsciiWhitespace(line).empty()) continue;
-    const auto decision = json::parse<api::CallDecision>(std::string(line));
+    const auto decision = json::parse_strictly<api::CallDecision>(std::string(line));
     if (!decision) return fail("{}, line {}: {}", file, number, decision.error().message);
+    if (!decision->status && !decision->body.empty())
+      return fail("{}, line {}: a call with a body needs a status", file, number);
     decisions.push_back(*decision);
   }
   return decisions;
@@ -151,7 +154,11 @@ Result<> review_calls(const client::Cluster& cluster, const CallsArguments& opti
     auto decisions = options.decisions_file.empty() ? select_calls(cluster, options)
                                                     : read_decisions(options.decisions_file);
     TERCET_TRY(decisions);
-    TERCET_TRY(decide_calls(cluster, options.name, std::move(*decisions)));
+    TERCET_TRY(decide_calls(cluster, options.name, *decisions));
+    const auto sent = std::ranges::count_if(
+        *decisions, [](const api::CallDecision& call) { return !call.status; });
+    if (!options.json)
+      fmt::print("Sent {}, and answered {}.\n", sent, std::ssize(*decisions) - sent);
   }
   const Result<api::HeldCallsView> view = options.all
                                               ? list_all_calls(cluster, options.name)

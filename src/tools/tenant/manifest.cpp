@@ -136,6 +136,22 @@ Result<toml::table> parse_manifest(const std::string& file) {
   }
 }
 
+// In TOML, all that follows a table's header belongs to that table. What is in braces
+// was put there on purpose.
+Result<> check_no_setting_is_in(const Command& command, const std::filesystem::path& file,
+                                const toml::key& header, const toml::table& table) {
+  if (table.is_inline()) return {};
+  for (const auto& [key, value] : table) {
+    const std::string name = option_for_key(key.str());
+    if (kNoSettings.contains(name) || !command.sibling("deploy").find_option(name)) continue;
+    return fail(
+        "{0}, line {1}: {2} is a setting: put it above [{3}]. If it does belong there, write {3} = "
+        "{{ {2} = ... }}",
+        file.string(), key.source().begin.line, key.str(), header.str());
+  }
+  return {};
+}
+
 Result<> apply_manifest(const Command& command, const std::filesystem::path& file) {
   const Result<toml::table> settings = parse_manifest(file);
   TERCET_TRY(settings);
@@ -148,22 +164,13 @@ Result<> apply_manifest(const Command& command, const std::filesystem::path& fil
       return fail("{} is no setting: see `tercet deploy --help`", place);
     }
     if (!seen.insert(name).second) return fail("{} is given twice", place);
+    if (const toml::table* table = setting.as_table())
+      TERCET_TRY(check_no_setting_is_in(command, file, key, *table));
     if (const std::optional<Option> option = command.find_option(name)) {
       const Result<> applied = apply_setting(command, name, *option, setting, file.parent_path());
       if (!applied) return fail("{}: {}", place, applied.error().message);
     } else if (command.name() == "upgrade") {
       fmt::print(stderr, "{} stays as it was deployed, since no upgrade changes it\n", place);
-    }
-  }
-  // In TOML, all that follows a table's header belongs to that table.
-  if (const toml::table* variables = (*settings)["env"].as_table()) {
-    for (const auto& [key, value] : *variables) {
-      const std::string name(key.str());
-      if (name.find('-') == std::string::npos ||
-          !command.sibling("deploy").find_option("--" + name))
-        continue;
-      return fail("{}, line {}: {} is a setting: put it above [env]", file.string(),
-                  key.source().begin.line, name);
     }
   }
   return {};
