@@ -646,8 +646,18 @@ paths:
   /v1/revoked/{id}:
     parameters: [{name: id, in: path, required: true, schema: {type: string}}]
     put:
-      summary: Shut a node out for good, whether or not the cluster knows it.
+      summary: Shut a node out for good, whether or not the cluster knows it. Refused if that could lose acknowledged inputs.
       operationId: revokeNode
+      tags: [controller]
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/needed-nodes/{id}/revoked:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    put:
+      summary: Shut a node out for good, even if it has a guest's last copy.
+      operationId: revokeNeededNode
       tags: [controller]
       responses:
         "204": {description: Done.}

@@ -104,6 +104,7 @@ constexpr ApiVerb<NoBody> kEndFormerCallerToken{
     {"DELETE", "/v1/guests/*/former-caller-token", kTenantsToo}};
 constexpr ApiVerb<NoBody, List<std::string>> kRevokedNodes{{"GET", "/v1/revoked"}};
 constexpr ApiVerb<NoBody> kRevokeNode{{"PUT", "/v1/revoked/*"}};
+constexpr ApiVerb<NoBody> kRevokeNeeded{{"PUT", "/v1/needed-nodes/*/revoked"}};
 constexpr ApiVerb<RotationNote> kNoteRotation{{"POST", "/v1/rotations"}};
 
 // etcd. A controller answers these even if it does not lead.

@@ -6,6 +6,7 @@
 
 #include "controller/commands/deployer.h"
 #include "controller/commands/hold_change.h"
+#include "controller/commands/removal_guard.h"
 #include "controller/commands/serving_waiters.h"
 #include "controller/commands/stopper.h"
 #include "controller/reconcile/gateway_reconciler.h"
@@ -37,6 +38,10 @@ class CommandHandler {
 
   CommandHandler(const cluster::Context& context, const Parts& parts)
       : context_(context), parts_(parts) {}
+
+  RemovalGuard guard() const {
+    return {parts_.mirror, parts_.detector, parts_.state, parts_.health, parts_.kept};
+  }
 
   void deploy(Deployment deployment, Done<GuestStatus> done);
   void stop(const std::string& name, const std::optional<std::string>& tenant, Done<> done,

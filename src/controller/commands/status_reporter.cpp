@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "cluster/records/keys.h"
+#include "common/base/format_rules.h"
+#include "controller/policy/gateway_policy.h"
 #include "controller/policy/standby_policy.h"
 
 namespace tercet::controller {
@@ -47,6 +49,9 @@ GuestStatus StatusReporter::describe_without_yields(const Guest& guest) const {
     report.reason = "it is being stopped";
   } else if (health_.is_orphan(guest)) {
     report.reason = fmt::format("gateway {} is down: start it, or another", assignment.gateway);
+    if (may_have_open_calls(guest) && !format_rules::sends_calls_at_most_once(state_.format()))
+      report.reason +=
+          ". One of format 3 would send its open calls again, and gets it only by `tercet move`";
   } else if (guest.report) {
     report = *guest.report;
   }
@@ -139,8 +144,12 @@ Status StatusReporter::status_of_nodes(const ControllerRecord& self) const {
   Status status = status_of_gateways(self);
   for (const auto& [id, record] : state_.hosts()) {
     const bool works = health_.is_up(id) && !health_.has_hung_disk(id);
+    const size_t quarantined = std::ranges::count_if(
+        state_.quarantined(),
+        [&host = id](const auto& each) { return each.second.hosts.contains(host); });
     status.hosts.push_back({record, works, state_.is_draining(id),
-                            static_cast<uint32_t>(state_.guests_on(id).size()), kept_.on(id)});
+                            static_cast<uint32_t>(state_.guests_on(id).size() + quarantined),
+                            kept_.on(id)});
   }
   return status;
 }

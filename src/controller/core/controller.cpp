@@ -271,7 +271,10 @@ void Controller::stop(const std::string& name, const std::optional<std::string>&
 
 void Controller::move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,
                       const Actor& by) {
-  if (takes_command(done)) leader_->commands().move(name, gateway, std::move(done), by);
+  if (!takes_command(done)) return;
+  if (const Outcome<> safe = leader_->commands().guard().check_move(name, gateway); !safe)
+    return done(tl::unexpected(safe.error()));
+  leader_->commands().move(name, gateway, std::move(done), by);
 }
 
 void Controller::force_recovery(const std::string& name, Done<> done, const Actor& by) {
@@ -283,7 +286,11 @@ void Controller::drain(const HostId& host, bool draining, Done<> done, const Act
 }
 
 void Controller::forget(const std::string& node, Done<> done, const Actor& by, bool is_forced) {
-  if (takes_command(done)) leader_->commands().forget(node, std::move(done), by, is_forced);
+  if (!takes_command(done)) return;
+  const Outcome<> safe =
+      leader_->commands().guard().check_node(node, RemovalGuard::Removal::kReversible);
+  if (!safe && !is_forced) return done(safe);
+  leader_->commands().forget(node, std::move(done), by, is_forced);
 }
 
 void Controller::discard(GuestId guest, Done<> done, const Actor& by) {
@@ -296,8 +303,12 @@ void Controller::rebuild(RebuildOrder order, Done<RebuildReport> done) {
   leader_->rebuilder().start_round(std::move(order), std::move(done));
 }
 
-void Controller::revoke(const std::string& node, Done<> done, const Actor& by) {
-  if (takes_command(done)) leader_->commands().revoke(node, std::move(done), by);
+void Controller::revoke(const std::string& node, Done<> done, const Actor& by, bool is_forced) {
+  if (!takes_command(done)) return;
+  const Outcome<> safe =
+      leader_->commands().guard().check_node(node, RemovalGuard::Removal::kFinal);
+  if (!safe && !is_forced) return done(safe);
+  leader_->commands().revoke(node, std::move(done), by);
 }
 
 void Controller::note(Action action, Done<> done, const Actor& by) {

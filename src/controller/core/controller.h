@@ -92,7 +92,7 @@ class Controller {
   void rebuild(RebuildOrder order, Done<RebuildReport> done);
 
   // Shuts the node out for good, whether or not the cluster knows it.
-  void revoke(const std::string& node, Done<> done, const Actor& by = {});
+  void revoke(const std::string& node, Done<> done, const Actor& by = {}, bool is_forced = false);
   // Writes into the history what changes nothing in etcd.
   void note(Action action, Done<> done, const Actor& by);
 

@@ -38,6 +38,9 @@ CredentialVerbs::CredentialVerbs(ManagementApi& api) : api_(api) {
   api.serve(verbs::kRevokedNodes, [this](auto& call) { call.reply(controller_.revoked()); });
   api.serve(verbs::kRevokeNode,
             [this](auto& call) { controller_.revoke(call.name, call.done, call.by); });
+  api.serve(verbs::kRevokeNeeded, [this](auto& call) {
+    controller_.revoke(call.name, call.done, call.by, /*is_forced=*/true);
+  });
   api.serve(verbs::kNoteRotation, [this](auto& call) {
     if (call.body.size() > kLongestNote) return call.refuse(400, "the note is too long");
     controller_.note(

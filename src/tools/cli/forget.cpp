@@ -8,7 +8,7 @@ void add_forget(Command root) {
   auto& node = command.keep<std::string>();
   command.option("NODE", &node, "It must be down. A host's replicas are replaced").required();
   auto& force = command.keep<bool>();
-  command.flag("--force", force, "Even if most of a guest's seats would then be forgotten");
+  command.flag("--force", force, "Even if it may have a guest's last copy");
 
   cluster_order(command, [&](const client::Cluster& cluster) {
     return cluster.call(force ? api::verbs::kForgetNeeded : api::verbs::kForget, node).map([&] {

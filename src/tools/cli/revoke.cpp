@@ -27,7 +27,9 @@ Result<std::string> revoke(const client::Cluster& cluster, const RevokeArguments
         id);
   }
   // A leader that revokes itself may stop before it has answered.
-  if (const Result<> revoked = cluster.call(api::verbs::kRevokeNode, id); !revoked) {
+  Result<> revoked = cluster.call(api::verbs::kRevokeNode, id);
+  if (!revoked && options.force) revoked = cluster.call(api::verbs::kRevokeNeeded, id);
+  if (!revoked) {
     if (std::ranges::count(
             cluster.call(api::verbs::kRevokedNodes).value_or(std::vector<std::string>()), id) == 0)
       return tl::unexpected(revoked.error());
@@ -50,7 +52,7 @@ void add_revoke(Command root) {
       root.subcommand("revoke", "Shut a node out of the cluster, at once and for good");
   auto& options = command.keep<RevokeArguments>();
   command.option("NODE", &options.node, "Its id can never be used again").required();
-  command.flag("--force", options.force, "Even if the cluster does not know it");
+  command.flag("--force", options.force, "Even if it is unknown, or may have a guest's last copy");
   cluster_order(command, [&](const client::Cluster& cluster) { return revoke(cluster, options); });
 }
 

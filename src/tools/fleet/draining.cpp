@@ -7,6 +7,29 @@
 #include "common/base/clock.h"
 
 namespace tercet::fleet {
+namespace {
+
+// No drain moves a replica that etcd does not list.
+Result<> check_kept_replicas(const api::ClusterView& status, const api::HostView& host) {
+  for (const api::KeptReplicaView& kept : host.kept) {
+    const auto guest = std::ranges::find(status.guests, kept.id, &api::GuestView::id);
+    if (guest != status.guests.end() && (guest->state == "serving" || guest->state == "halted"))
+      continue;
+    return fail(
+        "{} keeps what may be the last copy of guest {} {}. Keep its disk, and see `tercet status`",
+        host.id, kept.id, kept.name);
+  }
+  return {};
+}
+
+std::string advise_on_quarantine(const api::ClusterView& status) {
+  const auto guest = std::ranges::find(status.guests, "quarantined", &api::GuestView::state);
+  if (guest == status.guests.end()) return {};
+  return fmt::format(". No replica of a quarantined guest moves before `tercet rebuild {}`",
+                     guest->name);
+}
+
+}  // namespace
 
 Result<> set_draining(const client::Cluster& cluster, const std::vector<std::string>& hosts,
                       bool draining) {
@@ -37,6 +60,7 @@ Result<> await_drained(const client::Cluster& cluster, const std::vector<std::st
       const api::HostView& host = *found;
       if (host.state == "drained") drained = host.id;
       if (host.replicas > 0) occupied.push_back(host.id);
+      if (host.replicas == 0) TERCET_TRY(check_kept_replicas(*status, host));
       replicas += host.replicas;
     }
     if (replicas == 0) {
@@ -51,9 +75,9 @@ Result<> await_drained(const client::Cluster& cluster, const std::vector<std::st
     const bool is_one = occupied.size() == 1;
     return fail(
         "{} still {} {} replicas, and {} on draining. If no other host can take them, add hosts, "
-        "or give up with `tercet drain --undo`",
+        "or give up with `tercet drain --undo`{}",
         is_one ? occupied.front() : fmt::format("{} hosts", occupied.size()),
-        is_one ? "has" : "have", replicas, is_one ? "goes" : "go");
+        is_one ? "has" : "have", replicas, is_one ? "goes" : "go", advise_on_quarantine(*status));
   }
 }
 

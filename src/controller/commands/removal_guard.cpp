@@ -1,0 +1,102 @@
+#include "controller/commands/removal_guard.h"
+
+#include <algorithm>
+
+#include "cluster/records/keys.h"
+#include "common/model/seat_change.h"
+
+namespace tercet::controller {
+
+bool RemovalGuard::is_revoked(const std::string& node) const {
+  return mirror.get(cluster::keys::kRevoked + node).value.has_value();
+}
+
+Outcome<> RemovalGuard::check_node(const std::string& node, Removal removal) const {
+  TERCET_TRY(check_seats({node}, removal));
+  TERCET_TRY(check_unlisted_replicas({node}));
+  if (removal == Removal::kReversible) return {};  // Only a node that is down is forgotten.
+  for (const auto& [id, guest] : state.guests()) {
+    if (guest.assignment().gateway.value == node) TERCET_TRY(check_log_is_elsewhere(guest));
+  }
+  return check_another_could_lead(node);
+}
+
+Outcome<> RemovalGuard::check_move(const std::string& guest, const GatewayId& to) const {
+  const Guest* found = state.find(guest);
+  if (!found || found->assignment().gateway == to) return {};
+  return check_log_is_elsewhere(*found);
+}
+
+Outcome<> RemovalGuard::check_seats(const HostId& host, Removal removal) const {
+  for (const GuestId id : state.guests_on(host)) {
+    const Guest& guest = *state.find(id);
+    const auto is_lost = [&](const Member& seat) {
+      const bool is_in_doubt = !guest.votes_on(seat.host) || !health.is_up(seat.host);
+      return seat.host == host || guest.has_forgotten(seat.host) || is_revoked(seat.host.value) ||
+             (removal == Removal::kFinal && is_in_doubt);
+    };
+    const Assignment& assignment = guest.assignment();
+    if (std::ranges::count(assignment.seats, host, &Member::host) == 0 ||
+        !can_save(assignment, is_lost))
+      continue;
+    return refuse(
+        Refusal::Kind::kConflict,
+        "{} has a seat of {}, and too many of that guest's seats would then be gone, with "
+        "inputs that may be on no other disk. Wait until the others vote or are replaced. "
+        "To give those inputs up, add --force",
+        host, guest.name());
+  }
+  return {};
+}
+
+Outcome<> RemovalGuard::check_unlisted_replicas(const HostId& host) const {
+  for (const auto& [name, guest] : state.quarantined()) {
+    if (!guest.hosts.contains(host)) continue;
+    return refuse(Refusal::Kind::kConflict,
+                  "{0} has a replica of {1}, which is quarantined: run `tercet rebuild {1}` first. "
+                  "To give that replica up, add --force",
+                  host, name);
+  }
+  for (const KeptReplica& replica : kept.on(host)) {
+    const Guest* guest = state.find(replica.guest);
+    if (guest && !guest->record.suspended) continue;
+    return refuse(Refusal::Kind::kConflict,
+                  "{} keeps what may be the last copy of guest {}: see `tercet status`. To give it "
+                  "up, add --force",
+                  host, replica.guest);
+  }
+  return {};
+}
+
+// A gateway that is cut off calls sound seats down, and its guests must be able to leave it.
+Outcome<> RemovalGuard::check_log_is_elsewhere(const Guest& guest) const {
+  const auto is_lost = [&](const Member& seat) { return !guest.votes_on(seat.host); };
+  const auto runs = [&](const Member& seat) {
+    return health.is_up(seat.host) && !health.is_overdue(seat.host);
+  };
+  if (!guest.is(GuestState::kPaused) || health.is_orphan(guest) ||
+      !can_save(guest.assignment(), is_lost) ||
+      (health.is_cut_off(guest) && std::ranges::all_of(guest.assignment().seats, runs)))
+    return {};
+  return refuse(Refusal::Kind::kConflict,
+                "too few seats of {} vote, so {} may have the only copy of acknowledged inputs. "
+                "Keep that gateway running, and start or add hosts",
+                guest.name(), guest.assignment().gateway);
+}
+
+// The leader is the one controller that its own detector need not hear.
+Outcome<> RemovalGuard::check_another_could_lead(const std::string& node) const {
+  const auto leader = cluster::parse_record<cluster::ControllerRecord>(
+      mirror.get(cluster::keys::kLeader).value.value_or(""));
+  if (!leader || leader->id != node) return {};
+  for (const Store::Item& item : mirror.under(cluster::keys::kControllers)) {
+    const std::string id = item.key.substr(cluster::keys::kControllers.size());
+    if (id != node && !is_revoked(id) &&
+        detector.status_of(Role::kController, id).liveness == Liveness::kUp)
+      return {};
+  }
+  return refuse(Refusal::Kind::kConflict,
+                "{} is the only controller that is up: start another first", node);
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,35 @@
+// Whether a command may give up a node, or the log that a gateway holds, with no --force.
+//
+// An acknowledged input may be on any quorum of seats and nowhere else. So the seats that are given
+// up must never be a quorum. Replicas that etcd does not list count too.
+#pragma once
+
+#include <string>
+
+#include "controller/recovery/kept_replicas.h"
+#include "controller/state/failure_detector.h"
+
+namespace tercet::controller {
+
+struct RemovalGuard {
+  // A forgotten host may come back with its disk. A revoked one never can.
+  enum class Removal { kReversible, kFinal };
+
+  const cluster::Mirror& mirror;
+  const FailureDetector& detector;
+  const ClusterState& state;
+  const Health& health;
+  const KeptReplicas& kept;
+
+  Outcome<> check_node(const std::string& node, Removal removal) const;
+  Outcome<> check_move(const std::string& guest, const GatewayId& to) const;
+
+ private:
+  bool is_revoked(const std::string& node) const;
+  Outcome<> check_seats(const HostId& host, Removal removal) const;
+  Outcome<> check_unlisted_replicas(const HostId& host) const;
+  Outcome<> check_log_is_elsewhere(const Guest& guest) const;
+  Outcome<> check_another_could_lead(const std::string& node) const;
+};
+
+}  // namespace tercet::controller
