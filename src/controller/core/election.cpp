@@ -30,15 +30,19 @@ void Election::consider(Incumbent incumbent) {
                         mirror_.get(keys::kControllers + self_.id).value == print_record(self_);
   // If it is the leader's work that makes it late, then the lead must not go round and round.
   const bool challenges = incumbent == Incumbent::kLateForMost && now >= next_challenge_;
+  // An older leader lacks the guards of this release.
+  const bool is_newer =
+      leader && leader->formats.newest < self_.formats.newest && now >= next_challenge_;
   const Duration timeout = incumbent == Incumbent::kBusy      ? timings::kBusyLeaderTimeout
                            : incumbent == Incumbent::kAnswers ? timings::kLeaderTimeout
                                                               : timings::kUnheardLeaderTimeout;
-  if (!own_name && !challenges && now - seen_at_ < timeout) return;
+  if (!own_name && !challenges && !is_newer && now - seen_at_ < timeout) return;
   auto pulse = context_.read<PulseRecord>(item).if_sound();
   if (!pulse && is_of_another_release(*item.value)) return stand_back();
   // With a damaged pulse the last guest id is lost. The leader goes on from the highest in use.
   stand(item, pulse.value_or(PulseRecord{}),
         own_name     ? "the last had this controller's name"
+        : is_newer   ? "the last is of an older release"
         : challenges ? "the last answered most nodes late"
                      : fmt::format("the last wrote nothing to etcd for {:.1f} s{}",
                                    to_seconds(now - seen_at_),

@@ -51,6 +51,8 @@ bool can_take_more(const GatewayForecast& forecast, const std::vector<GatewayId>
 std::optional<GatewayId> choose_among(const Observation& seen, const GatewayForecast& forecast,
                                       std::vector<GatewayId> candidates, const Tenant& tenant,
                                       const std::vector<Member>& seats, bool has_calls) {
+  std::erase_if(candidates,
+                [&](const GatewayId& id) { return has_calls && repeats_open_calls(seen, id); });
   if (candidates.empty()) return std::nullopt;
   const auto was_cut_off = [&](const GatewayId& id) {
     return seen.health.cut_off_at(id).has_value();
@@ -61,10 +63,6 @@ std::optional<GatewayId> choose_among(const Observation& seen, const GatewayFore
         seats, [&](const Member& seat) { return seen.health.is_path_broken(id, seat.host); });
   };
   if (!std::ranges::all_of(candidates, misses_a_seat)) std::erase_if(candidates, misses_a_seat);
-  const auto repeats = [&](const GatewayId& id) {
-    return has_calls && repeats_open_calls(seen, id);
-  };
-  if (!std::ranges::all_of(candidates, repeats)) std::erase_if(candidates, repeats);
   const auto is_starved = [&](const GatewayId& id) { return seen.health.is_starved(id); };
   if (!std::ranges::all_of(candidates, is_starved)) std::erase_if(candidates, is_starved);
   const std::vector<GatewayId> gateways = keep_off_seats(seen, candidates, seats);

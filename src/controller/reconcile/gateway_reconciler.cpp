@@ -83,7 +83,8 @@ void GatewayReconciler::on_quiesced(const Guest& guest) {
   const auto to = as_planned ? move.mapped().to : choose_next_gateway(seen, guest);
   const bool is_ordered = (move && move.mapped().cause == Cause::kOrdered) ||
                           health_.is_leaving(guest.assignment().gateway);
-  if (to) apply({guest.id(), *to, is_ordered ? Cause::kOrdered : Cause::kPlanned});
+  if (to) return apply({guest.id(), *to, is_ordered ? Cause::kOrdered : Cause::kPlanned});
+  if (move) moves_[guest.id()] = move.mapped();  // It is tried again until a gateway will do.
 }
 
 void GatewayReconciler::hand_back(const Guest& guest) {

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <map>
 #include <set>
@@ -148,7 +149,22 @@ Result<size_t> roll(const client::Cluster& cluster, const RollPlan& plan) {
   if (zones_and_machines.size() > 1 && plan.command.find("{machine}") == std::string::npos) {
     return fail("the command needs {{machine}}, which stands for each machine's name");
   }
-  for (const auto& [zone, machine] : zones_and_machines) {
+  // Guests with calls wait for a gateway of the newest release, so those stay up the longest.
+  uint8_t newest = 0;
+  for (const api::GatewayView& gateway : status->gateways)
+    newest = std::max(newest, gateway.newest_format);
+  std::vector in_order(zones_and_machines.begin(), zones_and_machines.end());
+  const auto is_old = [&](const api::GatewayView& gateway) {
+    return gateway.newest_format < newest;
+  };
+  if (std::ranges::any_of(status->gateways, is_old)) {
+    std::ranges::stable_partition(in_order, [&](const auto& place) {
+      return std::ranges::none_of(status->gateways, [&](const api::GatewayView& gateway) {
+        return gateway.machine == place.second && !is_old(gateway);
+      });
+    });
+  }
+  for (const auto& [zone, machine] : in_order) {
     const Result<> outcome = MachineRestart(cluster, plan, machine).run();
     if (!outcome) return fail("stopped at {}: {}", machine, outcome.error().message);
   }

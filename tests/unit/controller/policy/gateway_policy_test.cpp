@@ -45,7 +45,7 @@ TEST_F(Gateways, OneWithNoOtherTenantsGuestOnTheSeatsIsChosenThoughItIsBusier) {
   EXPECT_EQ(chosen(), "g3");
 }
 
-TEST_F(Gateways, AGuestThatCallsGoesToOneOfTheLastReleaseOnlyIfThereIsNoOther) {
+TEST_F(Gateways, AGuestThatCallsWaitsRatherThanGoToOneThatRepeatsCalls) {
   upgrade_gateway(1);
   upgrade_gateway(2);
   add_guests(1, 6);
@@ -57,6 +57,8 @@ TEST_F(Gateways, AGuestThatCallsGoesToOneOfTheLastReleaseOnlyIfThereIsNoOther) {
   const Guest& caller = guests.at(first_guest_on(1));
   EXPECT_EQ(choose_next_gateway(observe(), caller, gateway(1)), gateway(2));
   status_of(gateway(2)).leaving = true;
+  EXPECT_EQ(choose_next_gateway(observe(), caller, gateway(1)), std::nullopt);
+  upgrade_gateway(3);
   EXPECT_EQ(choose_next_gateway(observe(), caller, gateway(1)), gateway(3));
 }
 
