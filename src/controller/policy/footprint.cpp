@@ -1,5 +1,8 @@
 #include "controller/policy/footprint.h"
 
+#include <algorithm>
+#include "common/base/format_rules.h"
+
 #include "common/model/seat_change.h"
 #include "common/spec/replica_memory.h"
 
@@ -41,6 +44,82 @@ placement::Footprint footprint_of(const Guest& guest, placement::Fleet& fleet) {
   if (assignment.standby) footprint.standby = fleet.place_of(assignment.standby->member.host);
   if (assignment.reserve) footprint.standby = fleet.place_of(assignment.reserve->member.host);
   return footprint;
+}
+
+namespace {
+
+bool must_outlast_a_zone(const placement::Fleet& fleet) { return fleet.zones() >= kSeats; }
+
+// For each zone that has several of these hosts, those hosts.
+std::vector<std::vector<HostId>> list_zone_sharers(const placement::Fleet& fleet,
+                                                   const std::vector<HostId>& hosts) {
+  std::vector<std::vector<HostId>> zones;
+  for (const HostId& host : hosts) {
+    std::vector<HostId> sharers;
+    std::ranges::copy_if(hosts, std::back_inserter(sharers), [&](const HostId& other) {
+      const auto here = fleet.find(host), there = fleet.find(other);
+      return here && there && fleet.share_zone(*here, *there);
+    });
+    if (sharers.size() > 1 && sharers.front() == host) zones.push_back(std::move(sharers));
+  }
+  return zones;
+}
+
+}  // namespace
+
+std::vector<HostId> choose_zone_mates(const placement::Fleet& fleet, const Guest& guest,
+                                      const Assignment& assignment) {
+  if (fleet.zones() == 0 || assignment.fresh) return {};
+  const std::vector<HostId> seats = with_change_made(assignment).seat_hosts();
+  const std::vector<std::vector<HostId>> zones = list_zone_sharers(fleet, seats);
+  if (must_outlast_a_zone(fleet) && format_rules::names_all_zone_mates(assignment.format)) {
+    std::vector<HostId> mates;
+    for (const std::vector<HostId>& zone : zones) {
+      // All seats are in one zone only if they were placed before the cluster had three.
+      if (zone != seats) mates.insert(mates.end(), zone.begin(), zone.end());
+    }
+    return mates;
+  }
+  if (seats.size() < kMostSeats) return {};
+  for (const std::vector<HostId>& zone : zones) {
+    // Or a guest that is down to one seat could never seat its learner.
+    const bool has_a_partner = std::ranges::any_of(seats, [&](const HostId& seat) {
+      return std::ranges::count(zone, seat) == 0 &&
+             guest.replica_on(seat).state != ReplicaState::kDown;
+    });
+    if (zone.size() == 2 && (has_a_partner || !assignment.learner)) return zone;
+  }
+  return {};
+}
+
+std::optional<placement::Place> find_only_zone(const placement::Fleet& fleet, const Guest& guest,
+                                               const HostId& leaver) {
+  if (!must_outlast_a_zone(fleet)) return std::nullopt;
+  std::vector<placement::Place> staying, living;
+  for (const Member& seat : guest.assignment().seats) {
+    const auto place = fleet.find(seat.host);
+    if (!place || seat.host == leaver || guest.has_forgotten(seat.host)) continue;
+    staying.push_back(*place);
+    if (guest.replica_on(seat.host).state != ReplicaState::kDown) living.push_back(*place);
+  }
+  const std::vector<placement::Place>& places = living.empty() ? staying : living;
+  const auto is_with_the_first = [&](placement::Place place) {
+    return fleet.share_zone(places.front(), place);
+  };
+  if (places.empty() || !std::ranges::all_of(places, is_with_the_first)) return std::nullopt;
+  return places.front();
+}
+
+bool keeps_two_zones_without(const placement::Fleet& fleet, const Guest& guest,
+                             const HostId& seat) {
+  if (!must_outlast_a_zone(fleet)) return true;
+  const Assignment& assignment = guest.assignment();
+  const bool leaves_mates =
+      !assignment.zone_mates.empty() && std::ranges::count(assignment.zone_mates, seat) == 0;
+  if (leaves_mates && !format_rules::names_all_zone_mates(assignment.format)) return false;
+  return can_save(assignment, [&](const Member& other) {
+    return other.host != seat && guest.votes_on(other.host);
+  });
 }
 
 }  // namespace tercet::controller

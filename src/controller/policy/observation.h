@@ -8,10 +8,10 @@
 #include <vector>
 
 #include "controller/placement/choice.h"
+#include "controller/policy/footprint.h"
 #include "controller/policy/gateway_share.h"
 #include "controller/policy/guest.h"
 #include "controller/policy/health.h"
-#include "controller/policy/zone_policy.h"
 
 namespace tercet::controller {
 
