@@ -8,7 +8,7 @@ Found by: a model's outside check of the guards between users, at 7e8ce1c3.
 
 **Cause.** The API used the lenient reader of records.
 
-**Mend.** `json::read_strictly` compares what was given with what was understood. Verbs that change anything refuse parameters too.
+**Mend.** `json::read_strictly` compares what was given with what was understood. Verbs that change anything refuse unknown parameters too.
 
 **Test.** `cluster.misspellings` goes through the table of verbs.
 

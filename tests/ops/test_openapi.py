@@ -188,6 +188,7 @@ class Description(ClusterTest):
         self.call("setCallerToken", 204, {"token": "sesame", "overlap": True}, guest="shop")
         self.call("endFormerCallerToken", 204, guest="shop")
         self.call("revokeNode", 204, id="h99")
+        self.call("revokeNeededNode", 204, id="h98")
         self.call("getRevoked", 200)
         self.call("noteRotation", 204, {"subject": "authority", "detail": "step 1"})
         self.call("getBooks", 200)

@@ -10,6 +10,14 @@ namespace {
 
 constexpr uint32_t kTenantRequestsPerSecond = 50;
 
+// Of the verbs that change anything, only a stop has a parameter.
+bool takes_query(const api::AdminRoute& route, std::string_view query) {
+  if (std::string_view(route.method) == "GET" || query.size() <= 1) return true;
+  const std::string_view pattern = route.pattern;
+  const bool stops = pattern == verbs::kStop.pattern || pattern == verbs::kStopProtected.pattern;
+  return stops && (query == "?force=true" || query == "?force=false");
+}
+
 }  // namespace
 
 ManagementApi::ManagementApi(node::Node& node, Controller& controller)
@@ -18,15 +26,14 @@ ManagementApi::ManagementApi(node::Node& node, Controller& controller)
 }
 
 void ManagementApi::add(const api::AdminRoute& route, node::Router::Handler handler) {
-  const bool only_reads = std::string_view(route.method) == "GET";
-  const auto if_leading = [this, only_reads,
+  const auto if_leading = [this, route,
                            handler = std::move(handler)](const node::Exchange& exchange) {
     if (exchange.tenant && !allowance_of(*exchange.tenant).take(node_.loop().now())) {
       return exchange.responder.send_problem(429, "too many requests: slow down",
                                              "Retry-After: 1\r\n");
     }
-    if (!only_reads && exchange.query.size() > 1)
-      return exchange.refuse(400, "this verb takes no parameters, and was given " + exchange.query);
+    if (!takes_query(route, exchange.query))
+      return exchange.refuse(400, "this verb does not take " + exchange.query);
     controller_.leads() ? handler(exchange) : refuse(exchange, {Refusal::Kind::kNotLeader});
   };
   node_.router().add(route, if_leading);
