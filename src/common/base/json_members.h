@@ -28,7 +28,8 @@ inline Result<> check_members(const Value& given, const Value& understood) {
 template <class... Parts>
 Result<> read_strictly(const Value& given, Parts&... parts) {
   Result<> read;
-  if (!((read = from_value(given, parts)) && ...)) return read;
+  static_cast<void>(((read = from_value(given, parts)) && ...));
+  TERCET_TRY(read);
   Object understood;
   const auto add = [&](Value part) {
     for (auto& member : std::get<Object>(part.held)) understood.push_back(std::move(member));
