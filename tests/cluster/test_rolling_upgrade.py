@@ -46,11 +46,11 @@ class RollingUpgrade(ClusterTest):
         self.start_load(["h1,h2,h3", "h1,h4,h5", "h2,h4,h6"])
         key = fresh_key()
         paid = self.cluster.insist("quiet", "POST", "/transfer", TRANSFER, key)
-        half, rest = ["c1", "g1", "h1", "h2", "h6"], ["c2", "g2", "h3", "h4", "h5", "h7"]
+        half, rest = ["c1", "g1", "h1", "h2", "h6"], [*self.cluster.ids("a"), "c2", "g2", "h3", "h4", "h5", "h7"]
 
         self.restart_under_load(half, BUILD)
         self.crash()
-        self.assertIn("c2 g2 h3 h4 h5 h7", self.cluster.run("status").stdout)
+        self.assertIn("c2 g2 h3 h4 h5 h7", self.cluster.run("status").stdout.replace("a1 ", ""))
         self.restart_under_load(reversed(half), self.RELEASE)
 
         self.restart_under_load(half + rest[:-1], BUILD)

@@ -1,4 +1,8 @@
-# The last release compiled each source alone. This has it compile each library as one batch, but
+if(PROJECT_VERSION VERSION_GREATER_EQUAL 0.2.0)
+  return()  # It has batches of its own.
+endif()
+
+# An older release compiled each source alone. This has it compile each library as one batch, but
 # for the sources whose private names clash with a neighbour's.
 set(CMAKE_UNITY_BUILD ON)
 set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
