@@ -38,7 +38,7 @@ QueryVerbs::QueryVerbs(ManagementApi& api, const Timing& usual) : api_(api), usu
     }));
   });
   api.serve(verbs::kFileTicket, [this](auto& call) {
-    const node::Exchange exchange = call;
+    const node::Exchange& exchange = call;
     record(exchange, "files", {}, [this, exchange] { relay(exchange, "file-ticket"); });
   });
   api.serve(verbs::kHeldCalls, [this](auto& call) { relay(call, "calls"); });
