@@ -50,7 +50,7 @@ class Replayer {
       replica_->park(index, horizon_, log_[index].inputs);
     TERCET_TRY(settle());
 
-    const Revision revision = revision_of(replica_->spec());
+    const GuestSpec spec = replica_->spec();
     // The log may end before the checkpoint at which the guest would have taken the format.
     replica_->raise_format(format_rules::has_archive.first);
     std::optional<Bytes> state = replica_->export_state(
@@ -58,12 +58,36 @@ class Replayer {
         cold_ ? replica::ColdExport::kRoot : replica::ColdExport::kPages);
     if (replica_->cold_fault()) return tl::unexpected(*replica_->cold_fault());
     if (!state) return fail("too many inputs wait in its state");
+    const cold::SharedVersion cold = cold_ ? replica_->cold_version() : nullptr;
+    executor_.reset();
+    TERCET_TRY(read_back(*state, spec, cold));
     Bytes key_seed = replica::key_seed_of_export(*state);
-    return ReplayedGuest{revision, std::move(key_seed), SharedBytes(std::move(*state)),
-                         cold_ ? cold::root_of(replica_->cold_version()) : cold::PageRef{}};
+    return ReplayedGuest{revision_of(spec), std::move(key_seed), SharedBytes(std::move(*state)),
+                         cold::root_of(cold)};
   }
 
  private:
+  // As the successor's hosts will. The original may be deleted once the replay has succeeded.
+  Result<> read_back(ByteView state, GuestSpec spec, const cold::SharedVersion& cold) const {
+    spec.format = Format{known_formats().newest};
+    spec.first_revision.reset();
+    spec.archive.value.origin_source.emplace();
+    spec.archive.value.restored_as = RestoredAs::kContinuation;
+    return load(spec.module)
+        .and_then([&](const auto& program) {
+          return replica::Replica::start(program, spec, state, cold);
+        })
+        .and_then([&](const auto& successor) { return provide_modules(*successor); });
+  }
+
+  Result<> provide_modules(replica::Replica& replica) const {
+    while (const auto module = replica.missing_module()) {
+      TERCET_TRY(load(*module).and_then(
+          [&](const auto& other) { return replica.provide(*module, other); }));
+    }
+    return {};
+  }
+
   Result<host::SharedProgram> load(const std::string& module) const {
     const auto found = modules_.find(module);
     if (found == modules_.end()) return fail("its module {} is missing", module);
@@ -79,10 +103,7 @@ class Replayer {
                        : restorer_.finish(*program, order_.checkpoint.hash, cold_);
     TERCET_TRY(replica);
     replica_ = replica->get();
-    while (const auto module = replica_->missing_module()) {
-      TERCET_TRY(load(*module).and_then(
-          [&](const auto& other) { return replica_->provide(*module, other); }));
-    }
+    TERCET_TRY(provide_modules(*replica_));
     executor_.emplace(std::move(*replica), std::make_unique<CountingStopwatch>());
     return {};
   }

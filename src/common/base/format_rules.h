@@ -111,4 +111,19 @@ constexpr Rule has_agenda{Format::kFourth};
 // An old program with such settings may finish its requests beside the new one.
 constexpr Rule drains_old_programs{Format::kFourth};
 
+// What format 5 added to the engine.
+
+// No step depends on an input whose time has yet to come.
+constexpr Rule hides_future_inputs{Format::kFifth};
+// An old program that drains is ended just at its limits, and not where a host next looks.
+constexpr Rule ends_draining_on_time{Format::kFifth};
+// No file grows past the quota within its last extent. It goes by the format of the settings.
+constexpr Rule bounds_last_extents{Format::kFifth};
+// Files that have done so fail neither an upgrade nor the undoing of a crash.
+constexpr Rule reopens_overfull_files{Format::kFifth};
+// An archiver's export has an old program that drains, and the way back from a crash.
+constexpr Rule exports_lifecycle{Format::kFifth};
+// A fork doubts the UUIDv7s that its original may have taken from a fast clock.
+constexpr Rule doubts_keys_of_fast_clocks{Format::kFifth};
+
 }  // namespace tercet::format_rules

@@ -14,6 +14,15 @@ uint64_t blocks_for(uint64_t size) { return size / kBlockSize + (size % kBlockSi
 constexpr uint32_t kPerExtent = ColdBlocks::kBlocksPerExtent;
 uint64_t extents_for(uint64_t blocks) { return (blocks + kPerExtent - 1) / kPerExtent; }
 
+// Of the smallest file that has as many extents.
+uint64_t fewest_blocks_like(uint64_t blocks) {
+  return blocks == 0 ? 0 : (extents_for(blocks) - 1) * kPerExtent + 1;
+}
+
+Result<> refuse_as_over(uint32_t quota_mib) {
+  return fail("the guest's files take more than {} MiB: raise --data-mib", quota_mib);
+}
+
 // The list is copied only as it crosses a power of two, and never takes twice what it needs.
 uint64_t resize_slot_list(std::vector<uint32_t>& slots, size_t count, uint32_t filler) {
   const size_t before = slots.size();
@@ -35,9 +44,10 @@ Result<> NodeTable::load() {
   return load_extents();
 }
 
-// Files that fitted a smaller quota must mount, even if whole extents take them past this one.
+// Files that fitted a smaller quota must mount, even if whole extents take them past this one, and
+// even if they have filled those since.
 Result<> NodeTable::load_nodes() {
-  uint64_t all_blocks = 0;
+  uint64_t all_fitted = 0;
   for (NodeId id = 0; id < std::max(volume_.extent(), 1U); ++id) {
     const NodeType type = type_of(id);
     if (type == NodeType::kFree) continue;
@@ -46,17 +56,22 @@ Result<> NodeTable::load_nodes() {
     if (!has_bytes && (type != NodeType::kDirectory || blocks > 0)) {
       return fail("the guest's files are damaged: node {} is of no known kind", id);
     }
-    if (node_slots_.used() == Volume::nodes_for(quota_mib_) || blocks > slots_ - all_blocks) {
-      return fail("the guest's files take more than {} MiB: raise --data-mib", quota_mib_);
-    }
+    const uint64_t fitted = is_on_disk() ? fewest_blocks_like(blocks) : blocks;
+    if (node_slots_.used() == Volume::nodes_for(quota_mib_) || fitted > slots_ - all_fitted)
+      return refuse_as_over(quota_mib_);
     node_slots_.mark_used(id);
     indexes_.resize(id + 1);
     is_on_disk() ? indexes_[id].extents.assign(extents_for(blocks), kHole)
                  : indexes_[id].blocks.assign(blocks, kHole);
-    all_blocks += blocks;
+    all_fitted += fitted;
+    blocks_of_files_ += blocks;
     blocks_counted_ += counted_blocks_of(id);
   }
   return {};
+}
+
+Result<> NodeTable::check_quota() const {
+  return blocks_of_files_ <= slots_ ? Result<>() : refuse_as_over(quota_mib_);
 }
 
 Result<> NodeTable::load_blocks() {
@@ -136,6 +151,7 @@ NodeId NodeTable::create(NodeType type, Timestamp now) {
 
 void NodeTable::destroy(NodeId id) {
   volume_.charge(cost::kNode);
+  blocks_of_files_ -= blocks_for(volume_.get<Inode>(id).size);
   set_block_count(id, 0);
   indexes_[id] = {};
   put(id, {});
@@ -156,6 +172,10 @@ Outcome<> NodeTable::resize(NodeId id, uint64_t size, Timestamp now) {
 Outcome<> NodeTable::resize_within_quota(NodeId id, uint64_t size, Timestamp now) {
   if (counted_blocks(size) > unused_blocks() + counted_blocks_of(id)) return refuse(kNoSpace);
   Inode node = get(id);
+  const size_t all_blocks = blocks_of_files_ - blocks_for(node.size) + blocks_for(size);
+  if (bounds_last_extents_ && all_blocks > std::max(slots_, blocks_of_files_))
+    return refuse(kNoSpace);
+  blocks_of_files_ = all_blocks;
   set_block_count(id, blocks_for(size));
   // What is cut off must read as zeros if the file grows again.
   if (const size_t kept = size % kBlockSize; size < node.size && kept > 0) {

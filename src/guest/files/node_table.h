@@ -22,8 +22,14 @@ class NodeTable {
  public:
   // `volume` must outlive it.
   NodeTable(Volume& volume, uint32_t quota_mib);
-  // Builds its index from the volume, which need not be trusted. Call it first, and once.
+  // Builds its index from the volume, which need not be trusted. Call it first, and once. It takes
+  // all that a guest can have written under this quota, which may be more than check_quota() does.
   Result<> load();
+  // Whether the files fit the quota, if each counts in blocks and not in whole extents.
+  Result<> check_quota() const;
+  // Whole extents can overfill a quota that files were not written under. Without this, such files
+  // may still grow to the ends of their last extents.
+  void bound_last_extents() { bounds_last_extents_ = true; }
 
   // No node's id is as high as this.
   NodeId end() const { return indexes_.size(); }
@@ -101,8 +107,10 @@ class NodeTable {
   SlotPool node_slots_;
   SlotPool block_slots_;
   SlotPool extent_slots_;
-  size_t blocks_counted_ = 0;  // Against the quota, holes included.
+  size_t blocks_counted_ = 0;   // Against the quota, holes included.
+  size_t blocks_of_files_ = 0;  // The same, but never rounded up to extents.
   size_t kept_free_ = 0;
+  bool bounds_last_extents_ = false;
 };
 
 }  // namespace tercet::files

@@ -106,10 +106,16 @@ class Volume {
     ++writes_;
     return memory_.write(block_offset(slot), kBlockSize);
   }
+  static constexpr bool is_block(size_t page) {
+    return page * kPageSize % kGroupSize >= kBlocksOffset;
+  }
+  // The pages of tables that can be in use, however far apart a larger quota has left the slots. A
+  // node and a block's owner each lie in one, and a name in two at most.
+  static constexpr size_t table_pages_for(uint32_t quota_mib) { return 4 * nodes_for(quota_mib); }
   // False for a block that is free, whatever a deleted file has left in it.
   bool is_in_use(size_t page) const {
+    if (!is_block(page)) return true;
     const size_t offset = page * kPageSize % kGroupSize;
-    if (offset < kBlocksOffset) return true;
     const size_t first_slot = page * kPageSize / kGroupSize * kSlotsPerGroup;
     return get<BlockOwner>(first_slot + (offset - kBlocksOffset) / kBlockSize).node != kRoot;
   }

@@ -109,6 +109,10 @@ class KeyTable {
   bool make_room_for_ordinary_key(VirtualTime now);
   // Whether one that cannot be refused still fits.
   bool has_reserve() const { return ordinary_keys() < ordinary_limit_ + KeyHistory::kReserve; }
+  // Those of requests that were open or kept as the reserve ran out come on top of it.
+  bool has_room_for_all_admitted() const {
+    return ordinary_keys() < ordinary_limit_ + 2 * KeyHistory::kReserve;
+  }
   size_t ordinary_keys() const { return ordinary_records_ + history_.ordinary_keys(); }
   // Of the room for them, and 100 at most.
   uint8_t fill_percent() const {

@@ -95,13 +95,18 @@ Result<std::unique_ptr<guest::Process>> Supervisor::open_process(const GuestSpec
                                                                  guest::Outside& outside,
                                                                  ByteView saved) {
   TERCET_TRY(memories_.prepare_process(spec));
-  return guest::Process::open(*executables_.at(spec.module), spec, *memories_.guest,
-                              *memories_.files, outside, saved);
+  auto process = guest::Process::open(*executables_.at(spec.module), spec, *memories_.guest,
+                                      *memories_.files, outside, saved);
+  // A refusal in the midst of a log is part of the guest's history. That of a snapshot is not.
+  if (process && process_ && !format_rules::reopens_overfull_files(effects_.format()))
+    TERCET_TRY((*process)->check_quota());
+  return process;
 }
 
 Result<> Supervisor::replace_process(const GuestSpec& spec, ByteView saved, uint64_t culprit) {
   auto process = open_process(spec, effects_, saved);
   TERCET_TRY(process);
+  if (spec.data_mib < spec_.data_mib) TERCET_TRY((*process)->check_quota());
   (*process)->carry_on_from(*process_);
   const auto last = std::exchange(process_, std::move(*process));
   return culprit == 0 ? Result<>() : process_->recover_sockets_from(*last, culprit);
@@ -178,10 +183,12 @@ void Supervisor::bound_savepoint() {
   savepoint_.drop();
 }
 
-void Supervisor::run(VirtualTime horizon, uint64_t limit) {
+bool Supervisor::run(VirtualTime horizon, uint64_t limit) {
   // Only where the guest has stopped by itself, or the slicing would show.
-  if (process_->run(horizon, limit)) bound_savepoint();
+  const bool has_stopped = process_->run(horizon, limit);
+  if (has_stopped) bound_savepoint();
   if (process_->phase() == Phase::kHalted) on_halt();
+  return has_stopped;
 }
 
 void Supervisor::note_result(uint64_t result) {
@@ -254,10 +261,10 @@ void Supervisor::restart() {
   plain_.stage = Stage::kClearing;
 }
 
-void Supervisor::report_halt(ByteView consequence) {
+void Supervisor::report_halt(ByteView consequence, VirtualTime at) {
   effects_.tell_tenant(fmt::format("[tercet: the guest {}. {}]\n{}", process_->halt_reason(),
                                    consequence, process_->stack_trace()),
-                       process_->stopped_at());
+                       at);
 }
 
 // For a server that hoards unread requests, or a replica that has gone wrong and will be outvoted.
@@ -652,7 +659,10 @@ void Supervisor::step_draining(VirtualTime time, VirtualTime horizon, uint64_t l
     process_->time_out();
   }
   if (process_->phase() != Phase::kHalted) return;
-  report_halt("That was the old program, whose open requests get 502. The new one goes on.");
+  // No snapshot holds when a program that is asleep last ran.
+  const bool is_late = time >= end && format_rules::ends_draining_on_time(effects_.format());
+  report_halt("That was the old program, whose open requests get 502. The new one goes on.",
+              is_late ? time : process_->stopped_at());
   process_->release_open_files();
   change_turn(Stage::kServing);
   end_draining();

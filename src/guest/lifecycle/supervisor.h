@@ -166,7 +166,7 @@ class Supervisor {
   void give_owed_result() { give_result(plain_.results.value.take_due()); }
   void give_timer_event();
   void time_out();
-  void run(VirtualTime horizon, uint64_t limit);
+  bool run(VirtualTime horizon, uint64_t limit);  // As the Process's.
   // At the end of each call to the outside. For a reply or a call, zero says that it was refused.
   void note_result(uint64_t result);
   // The same for a question, whose answer is no output.
@@ -223,7 +223,8 @@ class Supervisor {
   bool has_outgrown_savepoint() const;
   [[gnu::cold]] void on_halt();
   void restart();
-  void report_halt(ByteView consequence);
+  void report_halt(ByteView consequence) { report_halt(consequence, process_->stopped_at()); }
+  void report_halt(ByteView consequence, VirtualTime at);
   void halt(ByteView reason, VirtualTime at);
   void go_back(VirtualTime at);
   void give_up_going_back(ByteView reason, VirtualTime at);

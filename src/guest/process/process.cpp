@@ -84,9 +84,12 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
   TERCET_TRY(instance);
   if (format_rules::charges_for_moves(spec.format)) instance->charge_for_moves();
   if (fresh && !format_rules::has_wide_cache(spec.format)) instance->use_format3_cache();
-  MountedFiles mounted([&files, quota = spec.data_mib,
+  MountedFiles mounted([&files, quota = spec.data_mib, format = spec.format,
                         held = past->copier.with_nodes(past->state.descriptors.nodes())] {
-    return files::FileSystem::mount(files, quota, held);
+    auto system = files::FileSystem::mount(files, quota, held);
+    if (system && format_rules::bounds_last_extents(format))
+      (*system)->nodes().bound_last_extents();
+    return system;
   });
   if (!is_brief) TERCET_TRY(mounted.mount());
 

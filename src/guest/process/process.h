@@ -46,6 +46,7 @@ class Process {
   files::Outcome<FileAnswer> carry_out(const FileOrder& order);
   bool drop_stale_upload();
   DataFill data_fill() const { return files::measure_fill(*context_.files); }
+  Result<> check_quota() const { return context_.files->nodes().check_quota(); }
   bool has_mounted_files() const { return context_.files.is_mounted(); }
   bool is_server() const { return context_.server.has_value(); }
   const Executable& executable() const { return executable_; }

@@ -168,7 +168,10 @@ bool Engine::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outp
   VirtualTime next = next_step();
   for (bool goes_on = true; goes_on && next < horizon && process().instructions() < limit;
        next = next_step()) {
+    const bool must_resume = is_in_mid_step_;
+    const uint64_t runs = runs_of_guest_;
     goes_on = step(next, horizon, limit);
+    TERCET_CHECK(!must_resume || runs_of_guest_ > runs);
   }
   emitter_.free_large_buffer();
   emitter_.collect_in(nullptr);
@@ -176,12 +179,14 @@ bool Engine::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outp
 }
 
 void Engine::skip_to(VirtualTime time) {
+  is_in_mid_step_ = false;
   if (format3_) format3_->extend_inheritance(std::max(0ns, time - process().now()));
   supervisor_.skip_to(time);
   plain_.resumed_at = std::max(plain_.resumed_at, time);
 }
 
 void Engine::hold(const HeldSpan& span) {
+  is_in_mid_step_ = false;
   if (format_rules::marks_held_spans(format_) &&
       plain_.held_clock.value.hold(process(), span, has_call_outside())) {
     supervisor_.note_interruption();
@@ -201,6 +206,7 @@ std::optional<VirtualTime> Engine::oldest_neglected() const {
 }
 
 void Engine::set_clocks(const ClockSetting& clocks, VirtualTime at) {
+  is_in_mid_step_ = false;
   if (format_rules::has_agenda(format_) && clocks.calendar_origin != process().calendar_origin())
     plain_.agenda.value.calendar_set_at = at;
   supervisor_.set_clocks(clocks);
@@ -279,11 +285,16 @@ VirtualTime Engine::braked_until() const {
   if (!format_rules::holds_requests_near_limits(format_) || is_halted())
     return RequestBrake::kNoWait;
   // What a held guest has kept is a backlog too.
-  const VirtualTime oldest =
-      kept().empty() ? inbox_.oldest_time().value_or(VirtualTime{}) : VirtualTime{};
+  const VirtualTime oldest = kept().empty() ? oldest_input_for_brake() : VirtualTime{};
   return plain_.brake.value.until({plain_.calls, limits(), requests().size(),
                                    process().deadline() != kNever, oldest,
                                    plain_.held_clock.value.held_until()});
+}
+
+VirtualTime Engine::oldest_input_for_brake() const {
+  const std::optional<VirtualTime> oldest = inbox_.oldest_time();
+  if (!format_rules::hides_future_inputs(format_)) return oldest.value_or(VirtualTime{});
+  return oldest && *oldest <= process().now() ? *oldest : kNever;
 }
 
 // See guest/files/store_reserve.h.
@@ -365,6 +376,10 @@ void Engine::wake(VirtualTime time) {
   if (is_agendas_turn(time)) [[unlikely]]
     return agenda_.step(time, [&](const Call& webhook) { open_call(webhook, time); });
   if (takes_input_next()) {
+    // The brake has let go. What it has kept waiting goes first, in the next step.
+    if (format_rules::hides_future_inputs(format_) &&
+        (inbox_.next_time() > time || takes_up_kept() || resumes_deferred_request()))
+      return;
     if (gives_notice_of_next_input(time)) [[unlikely]]
       return;
     return takes_requests() ? take_input(time) : take_result_or_set_aside(time);
@@ -378,8 +393,24 @@ void Engine::wake(VirtualTime time) {
   supervisor_.time_out();
 }
 
+VirtualTime Engine::next_interruption() const {
+  VirtualTime next = withheld().empty() ? kNever : withheld().until();
+  if (const HeldClock& clock = plain_.held_clock.value; clock.concerns(process(), process().now()))
+    next = std::min(next, clock.held_until());
+  if (!supervisor_.is_busy()) [[likely]]
+    return next;
+  if (is_closed()) next = std::min(next, finishing().end());
+  if (supervisor_.draining() && format_rules::ends_draining_on_time(format_))
+    next = std::min(next, end_of_draining());
+  return next;
+}
+
 void Engine::run_guest(VirtualTime horizon, uint64_t limit) {
-  supervisor_.run(withheld().empty() ? horizon : std::min(horizon, withheld().until()), limit);
+  ++runs_of_guest_;
+  const VirtualTime interruption = next_interruption();
+  const bool has_stopped = supervisor_.run(std::min(horizon, interruption), limit);
+  is_in_mid_step_ = !has_stopped && process().now() < interruption && !finishes_as_format3() &&
+                    format_rules::ends_draining_on_time(format_);
   if (process().phase() == Phase::kRunning || finishes_as_format3()) return;
   agenda_.on_guest_stopped();
   const VirtualTime deadline = process().deadline();
@@ -388,7 +419,12 @@ void Engine::run_guest(VirtualTime horizon, uint64_t limit) {
   if (format3_) format3_->on_waiting();
 }
 
+bool Engine::may_see_next_input(VirtualTime now) const {
+  return inbox_.next_time() <= now || !format_rules::hides_future_inputs(format_);
+}
+
 void Engine::take_result_or_set_aside(VirtualTime now) {
+  TERCET_CHECK(may_see_next_input(now));
   if (!std::get_if<ClientInput>(inbox_.peek())) return take_input(now);
   if (format3_ && batch_of(inbox_.next_id()) != kImportedBatch) format3_->note_new_input(now);
   process().charge(cost::kInput);
@@ -464,6 +500,7 @@ void Engine::upgrade(Upgrade upgrade, VirtualTime at, const Result<>& fits) {
   const bool is_early = upgrades_by_stated_steps(upgrade.to.format) &&
                         !upgrades_by_stated_steps(format_) && !upgrade.force;
   if (!supervisor_.order(std::move(upgrade), at)) return;
+  is_in_mid_step_ = false;
   if (format3_) format3_->on_new_program();
   plain_.calls_before_upgrade = plain_.calls.last_number();
   const Result<> allowed =
@@ -516,7 +553,7 @@ bool Engine::step_while_busy(VirtualTime time, VirtualTime horizon, uint64_t lim
   if (supervisor_.owes_results() && process().phase() == Phase::kWaiting) {
     supervisor_.give_owed_result();
   } else if (next_step_of_serving() <= time) {
-    serve(time, is_closed() ? std::min(horizon, finishing().end()) : horizon, limit);
+    serve(time, horizon, limit);
   }
   return true;
 }
@@ -631,6 +668,7 @@ void Engine::look_ahead() {
 }
 
 void Engine::take_input(VirtualTime now) {
+  TERCET_CHECK(may_see_next_input(now));
   drop_stale_upload();
   std::optional<Key> key = next_key_;
   auto taken = inbox_.take();

@@ -3,6 +3,11 @@
 //
 // It moves in steps, each of which begins at next_step() and is carried out whole. A horizon or a
 // budget only decides whether the next step is taken yet, so neither leaves a trace in the state.
+// Two invariants keep that so, and both are asserted:
+// - No step sees an input before its time. One host has it seconds earlier than another.
+// - Whatever interrupts a running guest is listed in next_interruption(). Anything else would
+// happen
+//   wherever a host's slice has ended.
 #pragma once
 
 #include <memory>
@@ -77,6 +82,7 @@ class Engine final : private Supervisor::Effects {
   // As Replica's.
   bool is_about_to_crash();
   void give_up_draining() {
+    is_in_mid_step_ = false;
     if (supervisor_.draining()) supervisor_.draining()->ends_at = 0;
   }
   // Once it has been opened from import_core(). It refuses what only an engine can judge.
@@ -112,6 +118,8 @@ class Engine final : private Supervisor::Effects {
   void begin_request(const Format3Streams::Stream& stream, VirtualTime now);
   bool has_input_in_time() const;
   bool keeps_reserve_for_open_calls() const;
+  bool may_see_next_input(VirtualTime now) const;
+  VirtualTime oldest_input_for_brake() const;
   VirtualTime braked_until() const;
   bool is_braked() const {
     const VirtualTime until = braked_until();
@@ -159,6 +167,8 @@ class Engine final : private Supervisor::Effects {
   VirtualTime next_turn_of_old_program() const;
   void conclude_finishing(VirtualTime time);
   void wake(VirtualTime time);
+  // While the guest runs: when the engine must next take a step of its own.
+  VirtualTime next_interruption() const;
   void run_guest(VirtualTime horizon, uint64_t limit);
   // Calls `keep` with each Inbox::Batch that this batch has, once its piece is joined.
   void join_pieces(Index batch, VirtualTime time, SharedBytes inputs, auto keep);
@@ -194,6 +204,11 @@ class Engine final : private Supervisor::Effects {
 
   std::optional<Key> next_key_;  // Of the input that is next in the inbox, if it has one.
   Memories& memories_;
+
+  // Not replicated, and only for an assertion. Just a horizon or a budget has stopped the guest,
+  // and the log has not stepped in since, so the next step must run it on.
+  bool is_in_mid_step_ = false;
+  uint64_t runs_of_guest_ = 0;
 };
 
 }  // namespace tercet::replica

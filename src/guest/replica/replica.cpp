@@ -216,6 +216,8 @@ Result<> Replica::provide(const std::string& module,
   auto engine = Engine::open(parts.executables, parts.spec, parts.memories, parts.core);
   TERCET_TRY(engine);
   if (parts.is_imported) TERCET_TRY((*engine)->finish_import());
+  if (parts.is_imported && !is_from_an_archiver(parts.spec))
+    TERCET_TRY((*engine)->supervisor().process().check_quota());
   parts.engine = std::move(*engine);
   parts.core = {};
   parts.begin_idling();
@@ -245,6 +247,12 @@ void Replica::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
   // The first key's lines arrive meanwhile.
   prefetcher_.prefetch_for_guest();
   if (prefetcher_.is_survey_due()) survey();
+}
+
+bool Replica::sees_future_inputs() const {
+  const Format format = parts_->engine->format();
+  return format_rules::holds_requests_near_limits(format) &&
+         !format_rules::hides_future_inputs(format);
 }
 
 void Replica::park(Index batch, VirtualTime now, SharedBytes inputs) {

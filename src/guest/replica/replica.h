@@ -59,6 +59,8 @@ class Replica {
   // Queues a batch, which the guest can take from `time` on. Batches come in order, their times
   // never decrease, and none is earlier than a horizon that was already given to run().
   void deliver(Index batch, VirtualTime time, SharedBytes inputs);
+  // If so, how early it is given a batch may show, so that should be when a prompt host does it.
+  bool sees_future_inputs() const;
   // Keeps a batch that has no time yet. The guest sees nothing of it. `now` is a reached horizon.
   // No snapshot of a format before the third holds it.
   void park(Index batch, VirtualTime now, SharedBytes inputs);

@@ -20,10 +20,10 @@ constexpr size_t kMaxPartSize = ReplicaMemory::kLargestExportedCore;
 // A list ends with the item that takes it past kPartSize. Decoded, it may take ten times its bytes.
 constexpr size_t kMaxListSize = 3 * kPartSize;
 // A host holds four copies of the core while it starts a replica, and up to seven while it supplies
-// another. So the core may weigh a seventh of what the replica counts for, or else twice the
-// backlog at which a gateway refuses requests.
+// another. So the core may weigh a seventh of what the replica counts for, or else all that a
+// gateway lets wait in a pause: 96 MiB that are parked, and what was untaken or under way before.
 constexpr size_t kCopiesOfTheCore = 7;
-constexpr size_t kLeastRoomForTheCore = 32 << 20;
+constexpr size_t kLeastRoomForTheCore = 256 << 20;
 // What a waiting input or a batch takes in memory, beside its bytes.
 constexpr size_t kWeightOfAnItem = 64;
 constexpr Duration kMaxAge = 24h * 36'500;
@@ -233,7 +233,6 @@ std::optional<ExportedCore> core_of_export(ByteView state) {
 }
 
 Result<> check(const ExportedCore& core, bool has_seeds) {
-  constexpr size_t kMaxBatches = 1 << 16;
   constexpr size_t kMaxReasonSize = 1000;
   const std::vector<uint64_t> calls = core.streams.call_numbers();
   if (calls.size() > OpenCalls::kMaxCalls || core.last_call >= kMaxCount ||
@@ -242,13 +241,15 @@ Result<> check(const ExportedCore& core, bool has_seeds) {
       (!calls.empty() && calls.back() > core.last_call)) {
     return fail("its open calls are malformed");
   }
-  if (core.batches.size() > kMaxBatches || !std::ranges::all_of(core.batches, is_valid_batch)) {
+  if (!std::ranges::all_of(core.batches, is_valid_batch)) {
     return fail("its waiting inputs are malformed");
   }
   if (core.streams.waiting.size() != (has_seeds ? count_waiting_requests(core) : 0))
     return fail("its random streams are malformed");
+  // A server may halt as its crash is undone.
+  const bool serves_on_after_a_crash = core.crashed != 0 && !core.halt_reason;
   if (!is_valid(core.requests) ||
-      (core.has_orphans && (core.requests.requests.empty() || core.crashed != 0))) {
+      (core.has_orphans && (core.requests.requests.empty() || serves_on_after_a_crash))) {
     return fail("its open requests are malformed");
   }
   if (core.key_seed.size() != sizeof(Secret) || !core.forgotten.is_valid()) {
@@ -368,9 +369,8 @@ class ExportReader {
       const auto call = decode<Call>(each.encoded.view());
       if (!call || guest::check_call(*call, kMaxLargeBody) != guest::MessageVerdict::kAccepted)
         return fail("its open calls are malformed");
-      if (made.reaches(OpenCalls::limits_of(spec_).most))
-        return fail(
-            "its open calls are malformed, or more than its --open-calls and --memory-mib allow");
+      // Its limits may have been lowered since it made them.
+      if (made.reaches(OpenCalls::kHighestLimit)) return fail("its open calls are malformed");
       made.open({}, Bytes(each.encoded.view()));
     }
     if (std::ranges::adjacent_find(calls, std::greater_equal(), &ExportedCall::number) !=
@@ -402,16 +402,15 @@ class ExportReader {
     auto process = guest::Process::import_state(core.process, spec_);
     TERCET_TRY(process);
     core.process = std::move(*process);
-    if (!keys_.has_reserve() && format_rules::keeps_keys_for_their_lifetime(spec_.format))
+    if (!keys_.has_room_for_all_admitted() && !is_from_an_archiver(spec_) &&
+        format_rules::keeps_keys_for_their_lifetime(spec_.format))
       return fail("it must remember more idempotency keys than its key-history has room for");
     keys_.inherit(core.key_seed, core.forgotten);
     return import_core(std::move(core), keys_.state(), spec_.format);
   }
 
   Result<> check_room(size_t weight) const {
-    // An archiver made this state, so no more waits in it than a gateway let in. And the guest must
-    // keep its settings, so a refusal would be for good.
-    if (spec_.archive.value.origin_source) return {};
+    if (is_from_an_archiver(spec_)) return {};
     const size_t counted = size_t{ReplicaMemory(spec_).total_mib()} << 20;
     if (weight <= std::max(kLeastRoomForTheCore, counted / kCopiesOfTheCore)) return {};
     return fail(
@@ -433,10 +432,12 @@ class ExportReader {
 
   // They may lie where only an earlier, larger quota reached.
   Result<> make_room_for_files(const ExportedPages& pages) {
-    file_pages_ += pages.numbers.size();
+    using files::Volume;
+    for (const uint32_t page : pages.numbers) ++(Volume::is_block(page) ? blocks_ : table_pages_);
+    const bool fits = blocks_ <= Volume::nodes_for(spec_.data_mib) &&
+                      table_pages_ <= Volume::table_pages_for(spec_.data_mib);
     const size_t end = (size_t{pages.numbers.back()} + 1) * kPageSize;
-    if (file_pages_ * kPageSize > files::Volume::memory_for(spec_.data_mib) ||
-        end > files::Volume::memory_for(kMaxDataMibInMemory)) {
+    if ((!fits && !is_from_an_archiver(spec_)) || end > Volume::memory_for(kMaxDataMibInMemory)) {
       return fail("its files are larger than their quota of {} MiB", spec_.data_mib);
     }
     return memories_.files->set_capacity(std::max(end, memories_.files->capacity()));
@@ -450,7 +451,8 @@ class ExportReader {
   std::optional<TimerWork> timers_;
   std::vector<ExportedCall> whole_calls_;
   std::vector<OutboxSender::InFlight> webhooks_;
-  size_t file_pages_ = 0;
+  size_t blocks_ = 0;
+  size_t table_pages_ = 0;
   size_t cold_pages_ = 0;
   uint32_t next_cold_page_ = 0;
   size_t runs_ = 0;

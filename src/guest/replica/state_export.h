@@ -22,6 +22,12 @@ cold::PageHash cold_root_of_export(ByteView state);
 // The numbers of the calls for which it has no result.
 std::vector<uint64_t> unanswered_calls_of_export(ByteView state);
 
+// Whether the guest starts from a replay of its own log. It keeps its settings, so a refusal would
+// be for good, and only absolute bounds apply. A file may be forged, or be given lower limits.
+inline bool is_from_an_archiver(const GuestSpec& spec) {
+  return spec.archive.value.origin_source.has_value();
+}
+
 // Fills `memories`, which must be new, and returns a core for Engine::open(). `state` may be
 // hostile. What only the module can judge is left to Engine::finish_import().
 Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memories);

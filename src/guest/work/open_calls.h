@@ -24,6 +24,7 @@ class OpenCalls {
     size_t requests;  // That may be open. Each of the `many` calls may have one waiting.
   };
   static constexpr size_t kMaxCalls = CallSettings::kMostOpenCalls;
+  static constexpr Limit kHighestLimit{kMaxCalls, 64 << 20};
   static constexpr size_t kMaxRequests = kMaxCalls / 3;
 
   // No guest's `requests` is lower, so a step that has fewer open need not work its limits out.
@@ -39,7 +40,7 @@ class OpenCalls {
     const size_t calls =
         std::min<size_t>({spec.calls.value.open_calls, affordable,
                           spec.listen ? ServerLimits::of(spec).calls() : SIZE_MAX});
-    const size_t bytes = std::clamp<size_t>(calls << 10, 16 << 20, 64 << 20);
+    const size_t bytes = std::clamp<size_t>(calls << 10, 16 << 20, kHighestLimit.bytes);
     return {{calls / 4, bytes / 4},
             {calls / 4 * 3, bytes / 4 * 3},
             {calls, bytes},

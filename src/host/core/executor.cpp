@@ -144,10 +144,9 @@ bool Executor::take(const protocol::BeginUpgrade& upgrade, Slice& slice) {
 }
 
 bool Executor::take(protocol::Delivery& delivery, Slice& slice) {
-  if (replica_->has_parked()) {
-    if (!run_to(delivery.anchor, slice)) return false;
-    delivered_bytes_ += replica_->recall(delivery.time);
-  }
+  const bool must_wait = replica_->has_parked() || replica_->sees_future_inputs();
+  if (must_wait && !run_to(delivery.anchor, slice)) return false;
+  if (replica_->has_parked()) delivered_bytes_ += replica_->recall(delivery.time);
   delivered_bytes_ += delivery.inputs.size();
   replica_->deliver(delivery.batch.index, delivery.time, std::move(delivery.inputs));
   return true;

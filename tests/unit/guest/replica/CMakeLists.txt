@@ -2,6 +2,8 @@ tercet_unit_test(replica tercet::cluster::api tercet::guest::replica wasm_kit nl
 tercet_guest(puppet puppet.c)
 tercet_guest(bookkeeper bookkeeper.c)
 tercet_guest(cashier cashier.c)
+tercet_guest(juggler juggler.c)
+add_dependencies(replica_test juggler_wasm)
 tercet_guest(planner planner.c)
 tercet_guest(server server.c)
 tercet_guest(storekeeper storekeeper.c)

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "cluster/api/backup_file.h"
 #include "common/base/codec.h"
 #include "common/base/compression.h"
@@ -455,24 +453,22 @@ TEST_F(SmallBackups, HoldAllThatAPauseCanParkIfAnArchiverMadeThem) {
   EXPECT_TRUE(check_fits(*program_named("puppet"), spec, original_.back_up()));
 }
 
-// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
-TEST_F(SmallBackups, OpenBugHoldAllThatAPauseCanPark) {
-  for (int count = 0; count < 40; ++count) original_.park({"/count", Bytes(kMaxBody, 'x')});
+TEST_F(SmallBackups, HoldAllThatAPauseCanPark) {
+  for (int count = 0; count < 96 + 16; ++count) original_.park({"/count", Bytes(kMaxBody, 'x')});
   GuestSpec spec = smallest(later_spec());
   spec.format = test::tested_format();
   const Result<> fits = check_fits(*program_named("puppet"), spec, original_.back_up());
-  const std::string refusal = fits ? "" : fits.error().message;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, ""), "too much for so small a guest");
+  EXPECT_EQ(fits ? "" : fits.error().message, "");
 }
 
 TEST_F(SmallBackups, CannotForgeMoreWaitingRequestsThanTheGuestCountsFor) {
   for (const auto& [size, count] :
-       {std::pair(size_t{0}, kMaxBatchInputs), std::pair(kMaxBody / 2, size_t{1})}) {
+       {std::pair(size_t{0}, kMaxBatchInputs), std::pair(kMaxBody * 3 / 10, size_t{1})}) {
     Bytes batch;
     for (size_t at = 0; at < count; ++at) encode_to(batch, Sent{"/", Bytes(size, 'x')}.input());
-    const size_t waiting = 120 * count;
+    const size_t waiting = 900 * count;
     EXPECT_THAT(refusal_with([&](ExportedCore& core) {
-                  core.batches.assign(120, SharedBytes(batch));
+                  core.batches.assign(900, SharedBytes(batch));
                   if (usual_spec().format == Format::kThird) core.streams.waiting.resize(waiting);
                 }),
                 HasSubstr("too much for so small a guest"));

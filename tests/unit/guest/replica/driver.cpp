@@ -28,7 +28,8 @@ std::shared_ptr<const Program> program_named(const std::string& name, bool as_ma
     const char* folder = name == "cashier" || name == "planner" || name == "puppet" ||
                                  name == "server" || name == "signaller" || name == "storekeeper" ||
                                  name == "bookkeeper" || name == "unit_mirror" ||
-                                 name == "driven_notifier" || name == "unit_annalist"
+                                 name == "driven_notifier" || name == "unit_annalist" ||
+                                 name == "juggler"
                              ? "tests/unit/guest/replica"
                              : "guests";
     const Bytes binary = or_throw(read_file(fmt::format(BUILD_FOLDER "/{}/{}.wasm", folder, name)));
