@@ -48,22 +48,22 @@ class Replayer {
     // These were saved, and may have had their 202.
     for (Index index = cursor_.next_to_play(); index <= log_.last(); ++index)
       replica_->park(index, horizon_, log_[index].inputs);
-    TERCET_TRY(settle());
-
-    const GuestSpec spec = replica_->spec();
     // The log may end before the checkpoint at which the guest would have taken the format.
     replica_->raise_format(format_rules::has_archive.first);
-    std::optional<Bytes> state = replica_->export_state(
-        /*consuming=*/true, order_.until ? VirtualTime::min() : order_.resends_from, {},
+    if (!replica_->prepare_handover()) return fail("its upgrade does not end");
+
+    const GuestSpec spec = replica_->spec();
+    std::vector<RetiredModule> retired = replica_->modules_to_hand_over();
+    Bytes state = replica_->export_for_successor(
+        order_.until ? VirtualTime::min() : order_.resends_from,
         cold_ ? replica::ColdExport::kRoot : replica::ColdExport::kPages);
     if (replica_->cold_fault()) return tl::unexpected(*replica_->cold_fault());
-    if (!state) return fail("too many inputs wait in its state");
     const cold::SharedVersion cold = cold_ ? replica_->cold_version() : nullptr;
     executor_.reset();
-    TERCET_TRY(read_back(*state, spec, cold));
-    Bytes key_seed = replica::key_seed_of_export(*state);
-    return ReplayedGuest{revision_of(spec), std::move(key_seed), SharedBytes(std::move(*state)),
-                         cold::root_of(cold)};
+    TERCET_TRY(read_back(state, spec, cold));
+    Bytes key_seed = replica::key_seed_of_export(state);
+    return ReplayedGuest{revision_of(spec), std::move(key_seed), SharedBytes(std::move(state)),
+                         cold::root_of(cold), std::move(retired)};
   }
 
  private:
@@ -154,19 +154,6 @@ class Replayer {
     if (first == checkpoint.hash) return {};
     return fail("at entry {} the replay differs from what the replicas agreed on",
                 checkpoint.index);
-  }
-
-  // A state cannot be exported in the middle of an upgrade, or of undoing a crash. Both end within
-  // a limit of the guest's time, and no call that it makes meanwhile has left.
-  Result<> settle() {
-    const VirtualTime limit = horizon_ + 1h;
-    for (std::vector<Output> ignored; !replica_->is_settled(); ignored.clear()) {
-      if (horizon_ > limit) return fail("its upgrade does not end");
-      replica_->give_up_draining();  // No result will come for it.
-      horizon_ += order_.spec.timing.tick;
-      while (!replica_->run(horizon_, UINT64_MAX, ignored)) continue;
-    }
-    return {};
   }
 
   const ReplayOrder order_;

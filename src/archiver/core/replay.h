@@ -35,8 +35,9 @@ struct ReplayedGuest {
   Revision revision;
   Bytes key_seed;
   SharedBytes state;
-  cold::PageRef cold_root;  // That the state names.
-  TERCET_FIELDS(revision, key_seed, state, cold_root)
+  cold::PageRef cold_root;             // That the state names.
+  std::vector<RetiredModule> retired;  // That the state needs.
+  TERCET_FIELDS(revision, key_seed, state, cold_root, retired)
 };
 
 // Blocks. Fails unless every hash that the replicas agreed on comes out again.

@@ -27,7 +27,7 @@ GuestSpec successor_of(const GuestSpec& newest, const ReplayedGuest& replayed) {
   spec.revision = 0;
   spec.first_revision.reset();
   spec.upgrade.reset();
-  spec.retired.clear();
+  spec.retired = replayed.retired;
   for (FormerOrigin& former : spec.former_calls.value) former.until = VirtualTime(1ns);
   if (spec.idempotent_since.value > VirtualTime{} ||
       spec.idempotent_origins != newest.idempotent_origins)

@@ -64,6 +64,38 @@ Supervisor::State Supervisor::state() const {
   return state;
 }
 
+std::optional<Supervisor::Handover> Supervisor::handover() const {
+  TERCET_CHECK(is_serving() && !plain_.order);
+  if (plain_.suspect == 0 && !is_busy()) return std::nullopt;
+  const GuestSpec past = spec_of_savepoint();
+  Handover handover{plain_.suspect,
+                    plain_.results.value,
+                    {past.memory_mib, past.data_mib, past.format, past.secrets}};
+  if (plain_.suspect != 0) handover.savepoint = savepoint_.state();
+  handover.savepoint.journal.ends_at = 0;
+  if (!draining()) return handover;
+  Draining& old = handover.draining.emplace(*draining());
+  old.upgrade = Handover::kUpgrade;
+  old.ends_at -= std::min(old.ends_at, process_->uptime());
+  old.turn_changed_at = {};
+  handover.draining_process = other_process_->save();
+  return handover;
+}
+
+void Supervisor::Handover::add_to(State& state) && {
+  state.plain.suspect = suspect;
+  state.plain.results = {std::move(results)};
+  if (suspect != 0) state.plain.replay_settings = {std::move(replay_settings)};
+  state.savepoint = std::move(savepoint);
+  state.plain.draining = {std::move(draining)};
+  state.draining_process = {std::move(draining_process)};
+}
+
+// As in an outage, the time in between does not use up the old program's limit.
+void Supervisor::finish_handover() {
+  if (draining()) draining()->ends_at += process_->uptime();
+}
+
 void Supervisor::drop_unused_executables() {
   std::erase_if(executables_, [&](const auto& item) {
     const std::string& module = item.first;

@@ -117,6 +117,34 @@ class Supervisor {
     TERCET_FIELDS(plain, process, savepoint, draining_process)
   };
 
+  // What a successor needs beside the process, to undo the request in hand and to let an old
+  // program finish. The processes in it keep their former clocks until carry_on_from() gives them
+  // the new.
+  struct Handover {
+    // A successor counts its upgrades anew, and has the one that replaced the old program behind
+    // it.
+    static constexpr uint64_t kUpgrade = 1;
+
+    uint64_t suspect = 0;
+    TakenResults results;
+    ReplaySettings replay_settings;
+    Savepoint::State savepoint;
+    std::optional<Draining> draining;  // Its `ends_at` is counted from the handover.
+    Bytes draining_process;
+
+    // Requires: `state` has only the process. Call finish_handover() once it is opened.
+    void add_to(State& state) &&;
+
+    TERCET_FIELDS(suspect, results, replay_settings, savepoint, draining, draining_process)
+  };
+  // Empty if the process is all. Requires: it serves, and has no order.
+  std::optional<Handover> handover() const;
+  void finish_handover();
+  // On a copy that is to be handed over: drops an order that waits for an old program to finish.
+  void drop_waiting_order() {
+    if (!has_due_order()) plain_.order.reset();
+  }
+
   // The settings that are in force in that state.
   static GuestSpec spec_in(const Plain& plain, const GuestSpec& spec);
   // One that the state needs, and that is not there.

@@ -240,6 +240,10 @@ void Process::carry_on_from(const Process& last) {
   const auto stood = static_cast<int64_t>(context_.state.earlier_uptime - state.earlier_uptime);
   if (stood > 0 && phase() != Phase::kRunning)
     context_.state.deadline = deadline_after(context_.state.deadline, stood);
+  // One that began before a restore must not end late, though virtual time has begun again.
+  if (VirtualTime& deadline = context_.state.deadline;
+      stood < 0 && phase() != Phase::kRunning && deadline != kNever)
+    deadline = std::max(VirtualTime{}, deadline + Duration(stood));
   context_.state.earlier_uptime = state.earlier_uptime;
   context_.uptime_stopped_at = last.context_.uptime_stopped_at;
   context_.state.log_limiter = state.log_limiter;

@@ -143,6 +143,10 @@ Bytes import_core(ExportedCore exported, KeyTable::State keys, Format format) {
                              .has_orphans = exported.has_orphans,
                              .orphaned_calls = exported.orphaned_calls}};
   core.checked_tokens = std::move(exported.checked_tokens);
+  if (exported.lifecycle) {
+    std::move(exported.lifecycle->handover).add_to(core.supervisor);
+    core.withheld = std::move(exported.lifecycle->withheld);
+  }
   if (format_rules::restores_without_seeds(format)) {
     core.draws = {0};
   } else {

@@ -26,7 +26,7 @@ struct ExportSource {
   const EngineState::Plain& plain;
 };
 
-// Requires: the supervisor is not busy, and no reply is withheld.
+// It leaves out an ExportedLifecycle, and the calls' payloads.
 ExportedCore core_for_backup(ExportSource source, std::optional<TimerWork::Forecast> forecast);
 
 // Returns what Engine::open() takes. Requires: `exported` has been checked, and its process

@@ -460,6 +460,42 @@ ExportedCore Engine::export_core(VirtualTime keeps_calls_from,
   return core;
 }
 
+ExportedCore Engine::export_core_for_successor(VirtualTime keeps_calls_from) {
+  TERCET_CHECK(can_hand_over());
+  auto handover = format_rules::exports_lifecycle(format_) ? supervisor_.handover() : std::nullopt;
+  if (!handover) return export_core(keeps_calls_from, {});
+  ExportedLifecycle lifecycle{format_, std::move(*handover),
+                              std::exchange(replier_.withheld(), {})};
+  lifecycle.withheld.count_from(process().now());
+  ExportedCore core = export_core(keeps_calls_from, {});
+  core.lifecycle = std::move(lifecycle);
+  return core;
+}
+
+bool Engine::can_hand_over() const {
+  if (replier_.has_answers_due()) return false;
+  if (!format_rules::exports_lifecycle(format_)) return !supervisor_.is_busy();
+  return supervisor_.is_serving() && !supervisor_.plain().order;
+}
+
+// It takes no step more than it must: a call that it makes ends as unknown, though it never left.
+bool Engine::prepare_handover() {
+  const bool exports_lifecycle = format_rules::exports_lifecycle(format_);
+  if (!exports_lifecycle) std::ignore = is_about_to_crash();
+  if (exports_lifecycle) supervisor_.drop_waiting_order();
+  std::vector<Output> ignored;
+  emitter_.collect_in(&ignored);
+  // An upgrade and the undoing of a crash both have limits that are far shorter.
+  const VirtualTime limit = std::min(next_step(), kNever - 1h) + 1h;
+  for (; !can_hand_over() && next_step() < limit; ignored.clear()) {
+    if (supervisor_.draining() && !exports_lifecycle) supervisor_.draining()->ends_at = 0;
+    step(next_step(), limit, UINT64_MAX);
+    if (memories_.files->has_cold_pages()) memories_.files->cold().trim();
+  }
+  emitter_.collect_in(nullptr);
+  return can_hand_over();
+}
+
 bool Engine::is_about_to_crash() {
   constexpr uint64_t kInstructionsTried = 20'000'000;
   const uint64_t suspect = supervisor_.plain().suspect;
@@ -483,6 +519,7 @@ bool Engine::is_about_to_crash() {
 Result<> Engine::finish_import() {
   if (is_halted() != (process().phase() == Phase::kHalted)) return fail("it is halted, and is not");
   TERCET_TRY(process().check_import());
+  supervisor_.finish_handover();
   keys_.raise_format(format_, process().now());
   if (is_halted() && process().halt_reason() != kCleanExit) {
     plain_.log.add(fmt::format("[tercet: before its backup, the guest {}.]\n{}",

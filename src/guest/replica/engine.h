@@ -79,12 +79,11 @@ class Engine final : private Supervisor::Effects {
   // Only while the supervisor is not busy. Replies that are withheld are remembered, and not sent.
   ExportedCore export_core(VirtualTime keeps_calls_from,
                            std::optional<TimerWork::Forecast> forecast);
+  // Only after prepare_handover().
+  ExportedCore export_core_for_successor(VirtualTime keeps_calls_from);
   // As Replica's.
   bool is_about_to_crash();
-  void give_up_draining() {
-    is_in_mid_step_ = false;
-    if (supervisor_.draining()) supervisor_.draining()->ends_at = 0;
-  }
+  bool prepare_handover();
   // Once it has been opened from import_core(). It refuses what only an engine can judge.
   Result<> finish_import();
 
@@ -147,6 +146,7 @@ class Engine final : private Supervisor::Effects {
   bool finishes_as_format3() const {
     return is_closed() && supervisor_.plain().order->is_of_format3();
   }
+  bool can_hand_over() const;
   bool awaits_calls() const { return program_calls_through(plain_.calls_before_upgrade) > 0; }
   // How many of the open calls up to that one are not webhooks.
   size_t program_calls_through(uint64_t call) const {

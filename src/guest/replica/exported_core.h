@@ -8,9 +8,11 @@
 #include <vector>
 
 #include "guest/keys/forgotten_keys.h"
+#include "guest/lifecycle/supervisor.h"
 #include "guest/work/format3_streams.h"
 #include "guest/work/open_requests.h"
 #include "guest/work/outbox_sender.h"
+#include "guest/work/withheld_replies.h"
 
 namespace tercet::replica {
 
@@ -27,6 +29,15 @@ struct ExportedCall {
   SharedBytes encoded;  // A Call, with its key.
 
   TERCET_FIELDS(number, encoded)
+};
+
+// Only an archiver's export has this, and it alone may: nothing in it is checked against forgery.
+struct ExportedLifecycle {
+  Format format = Format::kFifth;
+  Supervisor::Handover handover;
+  WithheldReplies withheld;
+
+  TERCET_FIELDS(format, handover, withheld)
 };
 
 struct ExportedCore {
@@ -51,6 +62,7 @@ struct ExportedCore {
   std::optional<TimerWork> timers;
   std::vector<ExportedCall> whole_calls;         // The open calls that a gateway may take over.
   std::vector<OutboxSender::InFlight> webhooks;  // The open calls that are the outbox's.
+  std::optional<ExportedLifecycle> lifecycle;
 
   TERCET_FIELDS(process, was_ready, halt_reason, key_seed, forgotten, requests, crashed,
                 has_orphans, batches, last_call, orphaned_calls, streams)

@@ -394,14 +394,28 @@ bool Replica::is_settled() const {
 }
 
 std::optional<Bytes> Replica::export_state(bool consuming, VirtualTime keeps_calls_from,
-                                           ByteView format3_forecast, ColdExport cold) {
+                                           ByteView format3_forecast) {
   TERCET_CHECK(is_settled());
   return write_export(
-      *parts_->engine, parts_->memories, consuming, cold == ColdExport::kRoot,
+      *parts_->engine, parts_->memories, {.consuming = consuming},
       parts_->engine->export_core(keeps_calls_from, decode<TimerWork::Forecast>(format3_forecast)));
 }
 
-void Replica::give_up_draining() { parts_->engine->give_up_draining(); }
+bool Replica::prepare_handover() { return parts_->engine->prepare_handover(); }
+
+Bytes Replica::export_for_successor(VirtualTime keeps_calls_from, ColdExport cold) {
+  const ExportOptions options{
+      .consuming = true, .names_cold_root = cold == ColdExport::kRoot, .is_bounded = false};
+  return write_export(*parts_->engine, parts_->memories, options,
+                      parts_->engine->export_core_for_successor(keeps_calls_from))
+      .value();
+}
+
+std::vector<RetiredModule> Replica::modules_to_hand_over() const {
+  const std::optional<Draining>& old = parts_->engine->supervisor().draining();
+  if (!old) return {};
+  return {{old->revision.module, Supervisor::Handover::kUpgrade}};
+}
 
 bool Replica::is_about_to_crash() {
   parts_->idle_core.reset();

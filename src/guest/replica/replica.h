@@ -146,16 +146,21 @@ class Replica {
 
   // False while it lacks a module, or is in the middle of an upgrade or of recovering from a crash.
   bool is_settled() const;
-  // Only on a copy. The open requests of an old program that drains get 502 when it next runs.
-  void give_up_draining();
   // For a backup, of a replica that is settled. Empty if that would be too large.
   // `consuming` frees the replica's memory as the export grows, and leaves it of no further use.
   // An open call that was made before `keeps_calls_from` ends as unknown after any restore.
   std::optional<Bytes> export_state(bool consuming = false,
                                     VirtualTime keeps_calls_from = VirtualTime::min(),
-                                    ByteView format3_forecast = {},
-                                    ColdExport cold = ColdExport::kPages);
-  // An export has no way back to before the request that the guest took last. This runs on for a
+                                    ByteView format3_forecast = {});
+  // These two are for an archiver, and leave the replica of no further use. The first runs to the
+  // end of an upgrade or of undoing a crash, and is false if that never comes. The second is as
+  // export_state(), but of any size, and with an old program that drains and the way back from a
+  // crash. Before format 5, the first gives that program up, and runs through such a crash.
+  bool prepare_handover();
+  Bytes export_for_successor(VirtualTime keeps_calls_from, ColdExport cold);
+  // What a successor's spec must list, for an old program that drains.
+  std::vector<RetiredModule> modules_to_hand_over() const;
+  // A backup has no way back to before the request that the guest took last. This runs on for a
   // while, to see whether that request crashes it. The replica is of no further use.
   bool is_about_to_crash();
   // For export_state(). It uses up `trial`, and then perhaps `another` replica in the same state.

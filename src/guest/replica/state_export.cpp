@@ -1,6 +1,7 @@
 #include "guest/replica/state_export.h"
 
 #include <algorithm>
+#include <bit>
 #include <functional>
 
 #include "common/base/codec.h"
@@ -17,6 +18,8 @@ namespace {
 
 constexpr size_t kPartSize = 1 << 20;
 constexpr size_t kMaxPartSize = ReplicaMemory::kLargestExportedCore;
+// An archiver's export has all that waits, which only its host's memory bounds.
+constexpr size_t kMaxArchivedPartSize = size_t{64} << 30;
 // A list ends with the item that takes it past kPartSize. Decoded, it may take ten times its bytes.
 constexpr size_t kMaxListSize = 3 * kPartSize;
 // A host holds four copies of the core while it starts a replica, and up to seven while it supplies
@@ -44,6 +47,14 @@ struct ExportedColdPages {
   ExportedPages pages;
 
   TERCET_FIELDS(pages)
+};
+
+// Of the memories that go with an ExportedLifecycle.
+struct ExportedSidePages {
+  bool of_old_program = false;  // Or else of the undo log.
+  ExportedPages pages;
+
+  TERCET_FIELDS(of_old_program, pages)
 };
 
 struct ExportedKey {
@@ -76,25 +87,29 @@ using ExportedPart =
     std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore, ExportedRun,
                  std::vector<Format3Streams::Interrupted>, std::vector<Bytes>, TimerWork, Format,
                  std::vector<ExportedCall>, ExportedUuids, std::vector<OutboxSender::InFlight>,
-                 ExportedColdPages, cold::PageHash, ColdKeys::State>;
+                 ExportedColdPages, cold::PageHash, ColdKeys::State, ExportedSidePages,
+                 ExportedLifecycle>;
 
 class ExportWriter {
  public:
-  ExportWriter(bool consuming, size_t limit) : consuming_(consuming), limit_(limit) {}
+  ExportWriter(bool consuming, std::optional<size_t> limit)
+      : consuming_(consuming), limit_(limit) {}
 
   void add(const ExportedPart& part) {
+    if (!limit_) return encode_to(state_, compress(encode(part)));
     if (!fits_) return;
     // Only address space. A buffer that grew by doubling would be there twice for a while.
-    if (state_.size() > 4 * kPartSize) state_.reserve(limit_ + kMaxListSize);
+    if (state_.size() > 4 * kPartSize) state_.reserve(*limit_ + kMaxListSize);
     const Bytes encoded = encode(part);
     const Bytes frame = compress(encoded);
-    fits_ = encoded.size() <= kMaxPartSize && state_.size() + frame.size() <= limit_;
+    fits_ = encoded.size() <= kMaxPartSize && state_.size() + frame.size() <= *limit_;
     if (fits_) encode_to(state_, frame);
-    fits_ = fits_ && state_.size() <= limit_;
+    fits_ = fits_ && state_.size() <= *limit_;
   }
 
   void add_pages(memory::PagedMemory& memory, bool of_files,
-                 const std::function<bool(size_t)>& counts) {
+                 const std::function<bool(size_t)>& counts,
+                 const std::function<ExportedPart(ExportedPages)>& wrap = std::identity()) {
     // The files' tables, which say what counts, are among the first pages to be consumed.
     std::vector<bool> counted(memory.size() / kPageSize);
     for (size_t page = 0; page < counted.size(); ++page) counted[page] = counts(page);
@@ -109,9 +124,24 @@ class ExportWriter {
       pages.data += content;
       if (pages.data.size() < kPartSize) continue;
       if (consuming_) memory.discard(pages.numbers.front() * kPageSize, (page + 1) * kPageSize);
-      add(std::exchange(pages, {of_files}));
+      add(wrap(std::exchange(pages, {of_files})));
     }
-    if (!pages.numbers.empty()) add(std::move(pages));
+    if (!pages.numbers.empty()) add(wrap(std::move(pages)));
+  }
+
+  void add_lifecycle(const ExportedLifecycle& lifecycle, const Memories& memories) {
+    const size_t copies = lifecycle.handover.savepoint.undo.copied.size();
+    add_pages(
+        *memories.undo, false, [&](size_t page) { return page < copies; },
+        [](ExportedPages pages) {
+          return ExportedSidePages{false, std::move(pages)};
+        });
+    add_pages(
+        *memories.draining, false, [](size_t) { return true; },
+        [](ExportedPages pages) {
+          return ExportedSidePages{true, std::move(pages)};
+        });
+    add(lifecycle);
   }
 
   // They are counted first, so that too many are refused at once. The caller finds any fault.
@@ -158,10 +188,15 @@ class ExportWriter {
 
  private:
   const bool consuming_;
-  const size_t limit_;
+  const std::optional<size_t> limit_;
   Bytes state_;
   bool fits_ = true;
 };
+
+Result<> check_sizes(const ExportedPages& pages) {
+  if (!pages.numbers.empty() && pages.data.size() == pages.numbers.size() * kPageSize) return {};
+  return fail("its pages are malformed");
+}
 
 bool is_valid(const Key& key) { return key.stamp >= kNoStamp && key.stamp <= kMaxStamp; }
 
@@ -223,10 +258,10 @@ bool takes_over_calls(const GuestSpec& spec) {
           (settings.restored_as == RestoredAs::kFork && !spec.allowed_calls.empty()));
 }
 
-std::optional<ExportedCore> core_of_export(ByteView state) {
+std::optional<ExportedCore> core_of_export(ByteView state, size_t largest = kMaxPartSize) {
   ByteView last;
   for (Decoder frames(state); frames.ok() && !frames.at_end();) last = frames.take<ByteView>();
-  const Result<Bytes> encoded = decompress(last, kMaxPartSize);
+  const Result<Bytes> encoded = decompress(last, largest);
   std::optional<ExportedPart> part = encoded ? decode<ExportedPart>(*encoded) : std::nullopt;
   auto* core = part ? std::get_if<ExportedCore>(&*part) : nullptr;
   return core ? std::optional(std::move(*core)) : std::nullopt;
@@ -270,11 +305,26 @@ class ExportReader {
       : spec_(spec), memories_(memories), keys_(spec, spec.format, memories, {}) {}
 
   Result<> add(const ExportedPages& pages) {
-    if (pages.numbers.empty() || pages.data.size() != pages.numbers.size() * kPageSize) {
-      return fail("its pages are malformed");
-    }
-    memory::PagedMemory& memory = pages.of_files ? *memories_.files : *memories_.guest;
+    TERCET_TRY(check_sizes(pages));
     TERCET_TRY(pages.of_files ? make_room_for_files(pages) : check_room_in_memory(pages));
+    return write(pages, pages.of_files ? *memories_.files : *memories_.guest);
+  }
+
+  Result<> add(const ExportedSidePages& part) {
+    TERCET_TRY(check_may_have_lifecycle());
+    TERCET_TRY(check_sizes(part.pages));
+    memory::PagedMemory& memory = part.of_old_program ? *memories_.draining : *memories_.undo;
+    const size_t end = (size_t{part.pages.numbers.back()} + 1) * kPageSize;
+    if (end > memory.capacity()) TERCET_TRY(memory.set_capacity(std::bit_ceil(end)));
+    return write(part.pages, memory);
+  }
+
+  Result<> add(ExportedLifecycle lifecycle) {
+    lifecycle_ = std::move(lifecycle);
+    return check_may_have_lifecycle();
+  }
+
+  static Result<> write(const ExportedPages& pages, memory::PagedMemory& memory) {
     ByteView data = pages.data;
     for (const size_t page : pages.numbers) {
       if (page * kPageSize < memory.size() || page > pages.numbers.back())
@@ -288,8 +338,7 @@ class ExportReader {
 
   Result<> add(const ExportedColdPages& part) {
     const auto& [of_files, numbers, data] = part.pages;
-    if (numbers.empty() || data.size() != numbers.size() * kPageSize)
-      return fail("its pages are malformed");
+    TERCET_TRY(check_sizes(part.pages));
     if (numbers.front() < files::ColdBlocks::kEndPage && !keeps_data_on_disk(spec_.data_mib))
       return fail("its files are kept on disk, so --data-mib must be above {}",
                   kMaxDataMibInMemory);
@@ -399,6 +448,7 @@ class ExportReader {
     core.timers = std::move(timers_);
     core.whole_calls = std::move(whole_calls_);
     core.webhooks = std::move(webhooks_);
+    core.lifecycle = std::move(lifecycle_);
     auto process = guest::Process::import_state(core.process, spec_);
     TERCET_TRY(process);
     core.process = std::move(*process);
@@ -419,6 +469,10 @@ class ExportReader {
   }
 
  private:
+  Result<> check_may_have_lifecycle() const {
+    return is_from_an_archiver(spec_) ? Result<>() : fail("it has a part that no backup has");
+  }
+
   Result<> check_keys_are_on_disk() const {
     if (keeps_keys_on_disk(spec_.key_history)) return {};
     return fail("its keys are kept on disk, so its key-history must be above {}",
@@ -451,6 +505,7 @@ class ExportReader {
   std::optional<TimerWork> timers_;
   std::vector<ExportedCall> whole_calls_;
   std::vector<OutboxSender::InFlight> webhooks_;
+  std::optional<ExportedLifecycle> lifecycle_;
   size_t blocks_ = 0;
   size_t table_pages_ = 0;
   size_t cold_pages_ = 0;
@@ -461,21 +516,26 @@ class ExportReader {
 
 }  // namespace
 
-std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool consuming,
-                                  bool names_cold_root, ExportedCore core) {
+std::optional<Bytes> write_export(Engine& engine, const Memories& memories, ExportOptions options,
+                                  ExportedCore core) {
   // In format 3 a restore takes the state through etcd.
-  ExportWriter writer(consuming, format_rules::keeps_modules_on_hosts(engine.format())
-                                     ? ReplicaMemory(engine.supervisor().spec()).largest_export()
-                                     : kUsualExportedState);
+  const size_t limit = format_rules::keeps_modules_on_hosts(engine.format())
+                           ? ReplicaMemory(engine.supervisor().spec()).largest_export()
+                           : kUsualExportedState;
+  ExportWriter writer(options.consuming, options.is_bounded ? std::optional(limit) : std::nullopt);
   writer.add(engine.format());
-  if (memories.files->has_cold_pages() && names_cold_root) {
+  if (memories.files->has_cold_pages() && options.names_cold_root) {
     writer.add(memories.files->cold().commit()->root.hash);
   } else if (memories.files->has_cold_pages()) {
     writer.add_cold_pages(*memories.files);
   }
   writer.add_pages(*memories.guest, false, [](size_t) { return true; });
   const files::Volume volume(*memories.files);
-  writer.add_pages(*memories.files, true, [&](size_t page) { return volume.is_in_use(page); });
+  // To undo a crash may bring a deleted file back.
+  const bool may_go_back = core.lifecycle && core.lifecycle->handover.suspect != 0;
+  writer.add_pages(*memories.files, true,
+                   [&](size_t page) { return may_go_back || volume.is_in_use(page); });
+  if (core.lifecycle) writer.add_lifecycle(*core.lifecycle, memories);
   writer.add_keys(engine.keys(), engine.supervisor().process().now());
   if (!core.interrupted.empty()) writer.add(core.interrupted);
   if (!core.checked_tokens.empty()) writer.add(core.checked_tokens);
@@ -506,7 +566,7 @@ cold::PageHash cold_root_of_export(ByteView state) {
 }
 
 Bytes key_seed_of_export(ByteView state) {
-  return core_of_export(state).value_or(ExportedCore{}).key_seed;
+  return core_of_export(state, kMaxArchivedPartSize).value_or(ExportedCore{}).key_seed;
 }
 
 std::vector<uint64_t> unanswered_calls_of_export(ByteView state) {
@@ -525,12 +585,14 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
     if (!frames.ok()) break;
     const size_t size = decompressed_size(frame);
     if (size <= kMaxPartSize) TERCET_TRY(reader.check_room(size));
-    Result<Bytes> encoded = decompress(frame, kMaxPartSize);
+    Result<Bytes> encoded =
+        decompress(frame, is_from_an_archiver(spec) ? kMaxArchivedPartSize : kMaxPartSize);
     TERCET_TRY(encoded);
     auto part = decode<ExportedPart>(std::exchange(*encoded, {}));
     if (!part) return fail("a part is malformed");
     const bool is_list = !std::holds_alternative<ExportedCore>(*part) &&
                          !std::holds_alternative<ExportedRun>(*part) &&
+                         !std::holds_alternative<ExportedLifecycle>(*part) &&
                          !std::holds_alternative<ExportedUuids>(*part) &&
                          !std::holds_alternative<std::vector<ExportedCall>>(*part);
     const auto* keys = std::get_if<std::vector<ExportedKey>>(&*part);
@@ -543,6 +605,10 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
       TERCET_TRY(reader.add(*pages));
     } else if (const auto* cold = std::get_if<ExportedColdPages>(&*part)) {
       TERCET_TRY(reader.add(*cold));
+    } else if (const auto* side = std::get_if<ExportedSidePages>(&*part)) {
+      TERCET_TRY(reader.add(*side));
+    } else if (auto* lifecycle = std::get_if<ExportedLifecycle>(&*part)) {
+      TERCET_TRY(reader.add(std::move(*lifecycle)));
     } else if (const auto* root = std::get_if<cold::PageHash>(&*part)) {
       if (*root != cold_root_of_export(state)) return fail("its pages on disk are missing");
     } else if (auto* cold_keys = std::get_if<ColdKeys::State>(&*part)) {

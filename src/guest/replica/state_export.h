@@ -8,9 +8,14 @@
 
 namespace tercet::replica {
 
+struct ExportOptions {
+  bool consuming = false;
+  bool names_cold_root = false;
+  bool is_bounded = true;  // By what a backup's file may hold.
+};
 // See Replica::export_state().
-std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool consuming,
-                                  bool names_cold_root, ExportedCore core);
+std::optional<Bytes> write_export(Engine& engine, const Memories& memories, ExportOptions options,
+                                  ExportedCore core);
 
 // The oldest format that a guest may have which starts from `state`. An older one would not know
 // its keys' credentials or its timers' secret, and would drop the requests of a held guest.

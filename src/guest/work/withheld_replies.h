@@ -8,6 +8,7 @@
 // they are dropped, and the server writes them again once it has been taken back.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "common/base/bytes.h"
@@ -48,6 +49,11 @@ class WithheldReplies {
     Withheld first = std::move(replies_.front());
     replies_.erase(replies_.begin());
     return first;
+  }
+
+  // For a successor, whose virtual time begins at this one.
+  void count_from(VirtualTime origin) {
+    for (Withheld& each : replies_) each.until = VirtualTime(std::max(0ns, each.until - origin));
   }
 
   TERCET_FIELDS(is_in_turn_, replies_)

@@ -67,7 +67,7 @@ TEST(ColdLedger, AStoreGrowsOntoTheDiskAndIsBackedUpWhole) {
 TEST(ColdLedger, AStateThatOnlyNamesItsPagesNeedsThem) {
   Driver guest("unit_annalist", ledger_spec());
   guest.ask({"/fill/100"});
-  const Bytes state = guest.replica().export_state(false, {}, {}, ColdExport::kRoot).value();
+  const Bytes state = guest.replica().export_for_successor({}, ColdExport::kRoot);
   const auto program = program_named("unit_annalist");
   EXPECT_TRUE(Replica::start(program, ledger_spec(), state, guest.replica().cold_version()));
   EXPECT_FALSE(check_fits(*program, ledger_spec(), state));

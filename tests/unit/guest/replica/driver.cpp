@@ -6,6 +6,7 @@
 #include "common/base/codec.h"
 #include "common/base/files.h"
 #include "guest/keys/memories.h"
+#include "unit/guest/replica/juggler.h"
 #include "wasm_kit/engines.h"
 
 namespace tercet::replica {
@@ -54,7 +55,10 @@ std::string uuid_at(VirtualTime time, uint32_t distinction) {
 Driver::Driver(std::shared_ptr<const Program> program, GuestSpec spec, ByteView origin)
     : program_(std::move(program)),
       spec_(std::move(spec)),
-      replica_(or_throw(Replica::start(program_, spec_, origin, cold_))) {}
+      replica_(or_throw(Replica::start(program_, spec_, origin, cold_))),
+      last_upgrade_(last_ended_upgrade(spec_)) {
+  provide_modules(*replica_);
+}
 
 InputId Driver::deliver(const Input& input) {
   replica_->deliver(++last_batch_, now_, SharedBytes(encode(input)));
@@ -138,6 +142,17 @@ Bytes Driver::back_up() {
   const auto copy = [this, hash = snapshot()] { return or_throw(rebuild(deltas_, hash)); };
   const Bytes forecast = Replica::make_format3_forecast(copy(), copy).value();
   return replica_->export_state(/*consuming=*/false, VirtualTime::min(), forecast).value();
+}
+
+Driver Driver::successor(Duration later) {
+  const Digest hash = snapshot();
+  const auto copy = or_throw(rebuild(deltas_, hash));
+  EXPECT_TRUE(copy->prepare_handover());
+  GuestSpec spec = continued_from_archive(copy->spec());
+  spec.format = Format{known_formats().newest};
+  spec.born += now_.time_since_epoch() + later;
+  spec.retired = copy->modules_to_hand_over();
+  return {program_, spec, copy->export_for_successor(VirtualTime::min(), ColdExport::kPages)};
 }
 
 void Driver::edit_core(const std::function<void(Bytes&)>& edit) {

@@ -80,6 +80,8 @@ class Driver {
 
   // The state for a backup, as a host makes it.
   Bytes back_up();
+  // A continuation from the archive, which starts so much later. The module must be the first.
+  Driver successor(Duration later = {});
   Digest snapshot();
   // Takes a snapshot, and goes on with a replica built from it and the earlier ones.
   // Goes on from a snapshot whose core has been changed so.

@@ -189,7 +189,7 @@ class ErraticHost {
       if (!action.may_be_early) {
         reach(action.time);
         trace_.hashes.push_back(dice_() % 8 == 0 ? guest_.restore() : guest_.snapshot());
-        if (dice_() % 8 == 0) expect_continuation_to_go_on();
+        if (dice_() % 4 == 0) expect_continuation_to_go_on();
       }
       action.take(guest_);
     }
@@ -205,9 +205,31 @@ class ErraticHost {
   void expect_continuation_to_go_on() {
     const Digest hash = guest_.snapshot();
     const auto copy = guest_.rebuild(guest_.deltas(), hash).value();
-    if (!copy->is_settled()) return;
-    Driver successor("juggler", continued(copy->spec()), copy->export_state().value());
-    successor.run_for(1s);
+    Driver successor = guest_.successor();
+    successor.restore();
+    // What waits would race with the results, and an upgrade would have ended without them.
+    if (copy->backlog() == 0 && !copy->has_parked() && !copy->is_upgrading()) {
+      EXPECT_EQ(final_count(successor.replica(), {}), final_count(*copy, horizon_));
+    }
+    const auto source = guest_.rebuild(guest_.deltas(), hash).value();
+    if (source->is_settled())
+      Driver("juggler", continued(source->spec()), source->export_state().value()).run_for(1s);
+  }
+
+  // Of charges, once the open calls have succeeded. Empty if the guest has halted.
+  static Bytes final_count(Replica& replica, VirtualTime now) {
+    constexpr Index kBatch = 1'000'000;
+    Bytes results;
+    for (const Output& call : replica.open_outputs()) {
+      if (call.kind == OutputKind::kCall)
+        encode_to(results, Input(CallResult{call.id, {200, "", ""}}));
+    }
+    replica.deliver(kBatch, now, SharedBytes(std::move(results)));
+    replica.deliver(kBatch + 1, now + 20s, SharedBytes(encode(Sent{"/count/0"}.input())));
+    std::vector<Output> outputs;
+    while (!replica.run(now + 1min, UINT64_MAX, outputs)) continue;
+    const auto reply = std::ranges::find(outputs, input_id(kBatch + 1, 0), &Output::id);
+    return reply == outputs.end() ? Bytes() : Bytes(reply->payload.view());
   }
 
   Dice& dice_;
