@@ -67,6 +67,7 @@ class GatewayAgent {
   bool knows_routes() const { return mirror_.revision() != 0; }
   // If not, an unknown guest may be one that a rebuild has yet to bring back.
   bool are_all_listed() const;
+  Mirror& mirror() { return mirror_; }
   bool knows_other_gateways() const { return relays_.size() > relays_.count(id_); }
   // It knows the routes, and the leading controller can give it guests.
   bool ready() const { return knows_routes() && uplink_.accepted(); }

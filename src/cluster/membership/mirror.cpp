@@ -19,17 +19,20 @@ Mirror::Mirror(const Context& context, std::string prefix, OnChanges on_changes)
 
 void Mirror::refresh() {
   if (std::exchange(listing_, true)) return;
-  const auto listed =
-      [this, seen = std::max(revision_, foreseen_)](const Result<Store::Listing>& listing) {
-        listing_ = false;
-        if (!std::exchange(has_failed_, !listing) && !listing) {
-          context_.log(fmt::format("cannot list {}: {}", prefix_, listing.error().message));
-        }
-        if (!listing) return retry_->set(context_.loop.now() + kListRetry);
-        if (!contradicts(*listing, seen)) return adopt(*listing);
-        watch_.reset();
-        context_.on_rollback();
-      };
+  const auto listed = [this, asked = context_.loop.now(), seen = std::max(revision_, foreseen_)](
+                          const Result<Store::Listing>& listing) {
+    listing_ = false;
+    if (!std::exchange(has_failed_, !listing) && !listing) {
+      context_.log(fmt::format("cannot list {}: {}", prefix_, listing.error().message));
+    }
+    if (!listing) return retry_->set(context_.loop.now() + kListRetry);
+    if (!contradicts(*listing, seen)) {
+      listed_at_ = asked;
+      return adopt(*listing);
+    }
+    watch_.reset();
+    context_.on_rollback();
+  };
   context_.store.list(prefix_, lifetime_.guard(listed));
 }
 

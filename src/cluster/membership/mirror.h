@@ -27,6 +27,8 @@ class Mirror {
 
   // The copy has every change up to here, and what it has foreseen. Zero until the first listing.
   Store::Revision revision() const { return revision_; }
+  // When the last listing that it has taken was asked for.
+  RealTime listed_at() const { return listed_at_; }
   // With `modified` zero if there is no such key.
   Store::Item get(const std::string& key) const;
   // In key order.
@@ -45,6 +47,7 @@ class Mirror {
   std::map<std::string, Store::Item> items_;
   Store::Revision revision_ = 0;
   Store::Revision foreseen_ = 0;
+  RealTime listed_at_;
   bool listing_ = false;
   bool has_failed_ = false;  // The last listing.
   std::unique_ptr<Store::Watch> watch_;

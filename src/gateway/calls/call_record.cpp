@@ -8,6 +8,9 @@ namespace tercet::gateway {
 
 void CallRecord::end(VirtualTime inherited_until) {
   if (!has_ended()) epoch_ = {epoch(), true, inherited_until};
+  for (const uint64_t number : room_.occupants()) {
+    if (!unsaved_.contains(number)) room_.release(number);
+  }
   room_.stop_waiting();
 }
 
@@ -23,12 +26,26 @@ void CallRecord::forget(uint64_t number) {
   unsaved_.erase(number);
 }
 
-void CallRecord::on_result(uint64_t number, SharedBytes result) {
-  if (const auto found = unsaved_.find(number); found != unsaved_.end())
-    found->second.result = std::move(result);
+void CallRecord::forget_handed_over() {
+  std::erase_if(unsaved_, [](const auto& each) { return each.second.is_handed_over; });
 }
 
-void CallRecord::add_news(const CallId& call, CallNews& news) const {
+size_t CallRecord::bytes() const {
+  size_t total = 0;
+  for (const auto& [number, sent] : unsaved_) total += sent.result.size();
+  return total;
+}
+
+void CallRecord::on_result(uint64_t number, SharedBytes result) {
+  const size_t size = result.size();
+  const auto found = unsaved_.find(number);
+  const bool is_kept = found != unsaved_.end();
+  if (is_kept) found->second.result = std::move(result);
+  room_.occupy(number, size);
+  if (has_ended() && !is_kept) room_.release(number);
+}
+
+void CallRecord::add_news(const CallId& call, CallNews& news) {
   was_asked_ = true;
   if (!sent_.contains(call.number)) return news.unsent_in.push_back(epoch_);
   const auto found = unsaved_.find(call.number);
@@ -39,6 +56,9 @@ void CallRecord::add_news(const CallId& call, CallNews& news) const {
   }
   news.result = std::get<CallResult>(decode<Input>(found->second.result.view()).value()).response;
   news.alone_through = epoch();
+  if (!has_ended()) return;
+  found->second.is_handed_over = true;
+  room_.release(call.number);
 }
 
 void FormerEpochs::keep(GuestId guest, std::shared_ptr<CallRecord> record, RealTime now) {
@@ -52,11 +72,18 @@ void FormerEpochs::prune(RealTime now) {
   if (empty() || now - pruned_at_ < 1s) return;
   pruned_at_ = now;
   size_t bytes = 0;
-  for (const auto& [guest, record] : records_) bytes += record->room().used();
+  for (const auto& [guest, record] : records_) bytes += record->bytes();
+  // Those are needed again only if their guest moves on before it has saved them.
+  for (const auto& [ended, record] : by_age_) {
+    if (bytes <= kMaxBytes) break;
+    bytes -= record->second->bytes();
+    record->second->forget_handed_over();
+    bytes += record->second->bytes();
+  }
   while (!empty() && (bytes > kMaxBytes || by_age_.size() > kMaxRecords ||
                       now - by_age_.front().first > kLifetime)) {
     const Records::iterator oldest = by_age_.front().second;
-    bytes -= oldest->second->room().used();
+    bytes -= oldest->second->bytes();
     records_.erase(oldest);
     by_age_.pop_front();
   }

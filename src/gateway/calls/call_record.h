@@ -1,7 +1,8 @@
 // What one epoch of a guest has done with its calls: which it has sent, and each result that is not
 // yet saved in the log. It outlives the epoch, so that the guest's next gateway need not guess.
 //
-// Invariants: a call is noted before it is sent, and none is sent once the epoch has ended.
+// Invariants: a call is noted before it is sent, and none is sent once the epoch has ended. From
+// then on a result takes room only until the next gateway has been given it.
 #pragma once
 
 #include <deque>
@@ -24,26 +25,32 @@ class CallRecord {
   // It has something to hand over, and no later epoch has asked about any call.
   bool awaits_a_successor() const { return !unsaved_.empty() && !was_asked_; }
   ResponseRoom& room() { return room_; }
+  // Of the results that it keeps.
+  size_t bytes() const;
 
   // See UnsentEpoch. Only the first call counts.
   void end(VirtualTime inherited_until);
   void on_sending(const CallId& call);
-  // `result` is an encoded Input. It is kept only if the call was sent.
+  // `result` is an encoded Input. It takes room, but is kept only if the call was sent.
   void on_result(uint64_t number, SharedBytes result);
   // Its result is saved, or it was sent and will have none here.
   void forget(uint64_t number);
 
+  // Drops the results that a later epoch has been given.
+  void forget_handed_over();
+
   // The views in `news` last until this record next changes.
-  void add_news(const CallId& call, CallNews& news) const;
+  void add_news(const CallId& call, CallNews& news);
 
  private:
   struct Sent {
     uint64_t checksum = 0;
     SharedBytes result;  // Empty while it is under way.
+    bool is_handed_over = false;
   };
 
   UnsentEpoch epoch_;
-  mutable bool was_asked_ = false;
+  bool was_asked_ = false;
   NumberSet sent_;
   std::map<uint64_t, Sent> unsaved_;
   ResponseRoom room_;

@@ -3,15 +3,16 @@
 // A guest chooses how much it fetches: 256 calls of a few bytes each can bring in 256 MiB. So large
 // responses are read only while there is room for them. The rest wait in their servers' sockets.
 // A small one is always read, but while the room is full its call keeps its place in CallTurns.
+//
+// A server may stall amid a response, and must not keep the others' from being read. So a response
+// gets room in steps, each only once it has filled the last, and no origin gets all of any step.
 #pragma once
 
-#include <algorithm>
+#include <array>
 #include <map>
-#include <set>
-#include <utility>
+#include <string>
 #include <vector>
 
-#include "common/base/check.h"
 #include "common/exchange/large_body.h"
 #include "common/runtime/loop.h"
 
@@ -20,69 +21,55 @@ namespace tercet::gateway {
 class ResponseRoom {
  public:
   // The room is a second of the guest's allowance.
-  void allow(uint32_t bandwidth_mib) { mib_ = std::max(bandwidth_mib, kLeastMib); }
+  void allow(uint32_t bandwidth_mib) { limit_ = size_t{std::max(bandwidth_mib, kLeastMib)} << 20; }
 
   size_t used() const { return used_; }
   // How much of its response a call may have had read.
-  size_t room_of(uint64_t call) const {
-    return large_.contains(call) ? kMaxLargeBody : being_read_.count(call) * kMaxBody;
-  }
+  size_t room_of(uint64_t call) const;
 
-  // A call's first wait is for room for kMaxBody, and its second for kMaxLargeBody.
-  void await(uint64_t call, Task read_on) {
-    if (large_.contains(call)) return read_on();
-    (being_read_.contains(call) ? awaiting_large_ : awaiting_)[call] = std::move(read_on);
-    admit();
-  }
+  // Calls `read_on` once the response may grow to `bytes`.
+  void await(uint64_t call, const std::string& origin, size_t bytes, Task read_on);
   // The call has ended, and its result takes so many bytes until release().
-  void occupy(uint64_t call, size_t bytes) {
-    used_ += bytes;
-    awaiting_.erase(call);
-    awaiting_large_.erase(call);
-    large_.erase(call);
-    being_read_.erase(call);
-    admit();
-  }
-  void release(size_t bytes) {
-    TERCET_CHECK(bytes <= used_);
-    used_ -= bytes;
-    admit();
-    if (!is_full()) stop_waiting();
-  }
+  void occupy(uint64_t call, size_t bytes);
+  // Does nothing if the call's result takes no room.
+  void release(uint64_t call);
+  std::vector<uint64_t> occupants() const;
 
-  bool is_full() const { return used_ >= size_t{mib_} << 20; }
+  bool is_full() const { return used_ >= limit_; }
   // Requires is_full(). `task` is called once that is over, or by stop_waiting().
   void when_not_full(Task task) { when_not_full_.push_back(std::move(task)); }
-  void stop_waiting() {
-    for (const Task& task : std::exchange(when_not_full_, {})) task();
-  }
+  void stop_waiting();
 
  private:
-  // So that a few slow servers cannot take all of it.
   static constexpr uint32_t kLeastMib = 8;
-  static constexpr size_t kMostLarge = 2;
 
-  void admit() {
-    while (!awaiting_large_.empty() && large_.size() < kMostLarge && used_ < size_t{mib_} << 20) {
-      const auto oldest = awaiting_large_.extract(awaiting_large_.begin());
-      large_.insert(oldest.key());
-      oldest.mapped()();
-    }
-    while (!awaiting_.empty() && used_ + being_read_.size() * kMaxBody < size_t{mib_} << 20) {
-      const auto oldest = awaiting_.extract(awaiting_.begin());
-      being_read_.insert(oldest.key());
-      oldest.mapped()();
-    }
-  }
+  // One origin's responses in one step.
+  struct Share {
+    size_t reading = 0;
+    std::map<uint64_t, Task> waiting;
+  };
+  struct Step {
+    size_t bytes;
+    size_t reading = 0;
+    std::map<std::string, Share> shares;
+  };
+  struct Unfinished {
+    std::string origin;
+    Step* held = nullptr;
+    Step* awaited = nullptr;
+  };
 
-  uint32_t mib_ = kLeastMib;
+  void leave(uint64_t call, Unfinished& response);
+  size_t places_in(const Step& step) const;
+  bool admit_one(Step& step);
+  void admit();
+
+  size_t limit_ = size_t{kLeastMib} << 20;
   size_t used_ = 0;
-  std::map<uint64_t, Task> awaiting_;
+  std::map<uint64_t, size_t> results_;
+  std::map<uint64_t, Unfinished> unfinished_;
+  std::array<Step, 3> steps_{{{128 << 10}, {kMaxBody}, {kMaxLargeBody}}};
   std::vector<Task> when_not_full_;
-  std::set<uint64_t> being_read_;  // Each counts as kMaxBody.
-  // These two are of calls that are being read.
-  std::map<uint64_t, Task> awaiting_large_;
-  std::set<uint64_t> large_;
 };
 
 }  // namespace tercet::gateway

@@ -17,8 +17,9 @@ struct CallHandler {
   // Called once, unless the epoch ends while no sending is under way. That may be while `read_on`
   // is still awaited, if the call times out.
   std::function<void(const Response&)> on_end;
-  // Optional. The response is large, and no more of it is read until `read_on` is called.
-  std::function<void(Task read_on)> on_large;
+  // Optional. The response is large, and no more of it is read until `read_on` is called. It may
+  // then grow to `bytes`.
+  std::function<void(size_t bytes, Task read_on)> on_large;
   // When the guest made it, if an earlier epoch may have sent it.
   std::optional<VirtualTime> inherited;
   // Optional. Asked before a call is sent late or again. While it is false, another gateway may

@@ -10,6 +10,11 @@ namespace {
 constexpr size_t kMaxResultsPerBatch = 256;
 constexpr size_t kMaxResultBytesPerBatch = 1 << 20;
 
+// As the guest spelt it.
+std::string origin_in(ByteView url) {
+  return std::string(url.substr(0, url.find_first_of("/?#", ByteView("https://").size())));
+}
+
 }  // namespace
 
 OutboundCalls::OutboundCalls(const GuestSpec& spec, const GatewayOptions& options,
@@ -27,21 +32,21 @@ void OutboundCalls::note_logged(ByteView inputs) {
 }
 
 // A result that comes after the epoch's end goes into its record alone.
-CallHandler OutboundCalls::handler_for(uint64_t number, std::optional<VirtualTime> inherited) {
+CallHandler OutboundCalls::handler_for(uint64_t number, std::optional<VirtualTime> inherited,
+                                       ByteView url) {
   const auto alive = lifetime_.observe();
   const auto on_end = [this, alive, record = record_, number,
                        limit = max_body(spec_.format)](const Response& whole) {
     const Response response =
         whole.body.size() <= limit ? whole : Response{.body = "bad response: The body is too long"};
     const SharedBytes input(encode(Input(CallResult{number, response})));
-    record->on_result(number, input);
     if (!alive.expired())
       add_result({number, input}, response.status == 0 ? record->room().room_of(number) : 0);
-    record->room().occupy(number, input.size());
+    record->on_result(number, input);
   };
   return {on_end,
-          [record = record_, number](Task read_on) {
-            record->room().await(number, std::move(read_on));
+          [record = record_, number, origin = origin_in(url)](size_t bytes, Task read_on) {
+            record->room().await(number, origin, bytes, std::move(read_on));
           },
           inherited,
           [this, alive] { return !alive.expired() && is_current_(); },
@@ -52,8 +57,8 @@ CallHandler OutboundCalls::handler_for(uint64_t number, std::optional<VirtualTim
 void OutboundCalls::place(uint64_t number, ByteView encoded_call,
                           std::optional<VirtualTime> inherited) {
   record_->room().allow(spec_.bandwidth_mib);
-  CallHandler handler = handler_for(number, inherited);
   const auto call = decode<Call>(encoded_call);
+  CallHandler handler = handler_for(number, inherited, call ? call->request.target : "");
   if (!call) return handler.on_end({.body = "the call is malformed"});
   if (!options_.place_call) return handler.on_end({.body = "this gateway makes no outbound calls"});
   if (!inherited && (!backlog_.empty() || must_wait()))
@@ -84,7 +89,7 @@ void OutboundCalls::place_backlog(RealTime now) {
       continue;
     }
     if (must_wait()) return;
-    CallHandler handler = handler_for(next.number, std::nullopt);
+    CallHandler handler = handler_for(next.number, std::nullopt, call.request.target);
     handler.time_used = backlog_clock_ - next.since;
     options_.place_call(spec_, next.number, call, std::move(handler));
   }
@@ -124,9 +129,9 @@ OutboundCalls::Results OutboundCalls::take_results(RealTime tick) {
     taken.inputs += result.mapped().input.view();
     unsaved_.push_back({result.mapped().call});
     ++taken.count;
+    record_->room().release(result.mapped().call);
   }
   sealed_ += taken.count;
-  record_->room().release(taken.inputs.size());
   return taken;
 }
 
@@ -143,9 +148,9 @@ Bytes OutboundCalls::cut_large(size_t most, RealTime tick,
   on_whole(cutter.encoded_result().view());
   unsaved_.push_back({cutter.call()});
   ++sealed_;
-  const size_t size = cutter.size();
+  const uint64_t call = cutter.call();
   large_.erase(large_.begin());
-  record_->room().release(size);
+  record_->room().release(call);
   return piece;
 }
 

@@ -94,7 +94,7 @@ class OutboundCalls {
   bool must_wait() const {
     return options_.has_many_calls_waiting && options_.has_many_calls_waiting(spec_.id);
   }
-  CallHandler handler_for(uint64_t number, std::optional<VirtualTime> inherited);
+  CallHandler handler_for(uint64_t number, std::optional<VirtualTime> inherited, ByteView url = {});
   void add_result(Waiting result, size_t wasted_reading);
 
   const GuestSpec& spec_;

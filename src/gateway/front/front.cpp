@@ -26,7 +26,8 @@ constexpr ByteView kPrefix = "/g/";
 constexpr ByteView kHealth = "/health";
 constexpr ByteView kRetrySoon = "Retry-After: 1\r\n";
 constexpr ByteView kUnlisted =
-    "No such guest is listed yet: this cluster is new, or its guests await a rebuild";
+    "No such guest is listed yet: this cluster is new, or its guests await a rebuild, or this "
+    "gateway is out of touch with etcd";
 
 // What a request's headers ask of the gateway.
 struct RequestOptions {

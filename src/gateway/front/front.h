@@ -31,7 +31,8 @@ class Directory {
   virtual Location locate(ByteView name) const = 0;
   // Of the guest that has the host name in these headers as its own.
   virtual Location locate_by_host(ByteView /*headers*/) const { return Unknown{}; }
-  // If not, an Unknown guest may be one that a rebuild has yet to bring back, and gets 503.
+  // If not, an Unknown guest may be one that a rebuild has yet to bring back or that this gateway
+  // has yet to hear of, and gets 503.
   virtual bool are_all_listed() const { return true; }
   // Whether a load balancer should send clients here.
   virtual bool is_healthy() const { return true; }

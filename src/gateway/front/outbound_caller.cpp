@@ -9,6 +9,7 @@
 #include "gateway/front/call_history.h"
 #include "gateway/front/call_repeats.h"
 #include "gateway/front/call_target.h"
+#include "gateway/front/result_headers.h"
 #include "platform/http/content_coding.h"
 #include "platform/http/headers.h"
 
@@ -101,6 +102,11 @@ class OutboundCaller::PlacedCall {
   void inquire() {
     TERCET_CHECK(handler_.record && sendings_ == 0);
     if (has_epoch_ended()) return drop();
+    // Results come from a former gateway no faster than they would from their servers.
+    if (handler_.record->room().is_full()) {
+      last_under_way_ = last_silence_ = clock_.now();
+      return after(kFirstPause, [this] { inquire(); });
+    }
     inquiry_ = std::make_shared<Inquiry>(
         Inquiry{{handler_.record->epoch(), handler_.inherited.value()}, clock_.now()});
     const auto hear = [this, asked = std::weak_ptr(inquiry_)](const gateway::CallNews& news) {
@@ -201,13 +207,13 @@ class OutboundCaller::PlacedCall {
     using enum http::Client::Reuse;
     send_(
         request_, time_left(), [this](const auto& response) { take_response(response); },
-        [this](Task read_on) { ask_for_room(std::move(read_on)); },
+        [this](size_t bytes, Task read_on) { ask_for_room(bytes, std::move(read_on)); },
         request_.method == "GET" && sendings_ == 1 ? kAnyConnection : kCautious);
   }
 
-  void ask_for_room(Task read_on) {
-    has_room_ = true;
-    handler_.on_large ? handler_.on_large(std::move(read_on)) : read_on();
+  void ask_for_room(size_t bytes, Task read_on) {
+    has_room_ = bytes >= kMaxBody;
+    handler_.on_large ? handler_.on_large(bytes, std::move(read_on)) : read_on();
   }
 
   void take_response(const Result<Response>& response) {
@@ -240,9 +246,8 @@ class OutboundCaller::PlacedCall {
   void take_outcome(const Response& response, bool has_room) {
     // A call with the guest's own key may be its retry, whose failure it believes only if marked.
     const bool needs_mark = has_own_key_ && response.status >= 400;
-    Bytes headers;
-    http::append_end_to_end(headers, response.headers,
-                            is_repeat_ && !needs_mark ? tells_of_a_repeat : nullptr);
+    const Bytes headers =
+        headers_of_result(response, is_repeat_ && !needs_mark ? tells_of_a_repeat : nullptr);
     if (headers.size() > kMaxHeaders) return end({.body = "the response's headers are too long"});
     const Response outcome{response.status, headers, response.body};
     const bool is_coded = !outcome.body.empty() && http::find_header(headers, "content-encoding") &&
@@ -263,10 +268,17 @@ class OutboundCaller::PlacedCall {
       return end({.body = "bad response: Its compressed body is damaged"});
     if (has_room) return end({.body = "bad response: The body is too long"});
     // A kilobyte may unpack to a mebibyte, so it waits for room as a large response does.
-    ask_for_room(lifetime_.guard([this, kept = encode(coded)] {
+    drop_if_unclaimed();
+    ask_for_room(kMaxBody, lifetime_.guard([this, kept = encode(coded)] {
       caller_.loop_.defer(
           lifetime_.guard([this, kept] { decompress(decode<Response>(kept).value(), true); }));
     }));
+  }
+
+  // An epoch that has ended makes room only as its successor takes results, and may have none.
+  void drop_if_unclaimed() {
+    after(gateway::FormerEpochs::kLifetime,
+          [this, had_ended = has_epoch_ended()] { had_ended ? drop() : drop_if_unclaimed(); });
   }
 
   void end_in_doubt() {

@@ -11,6 +11,7 @@
 #include "common/model/token_mark.h"
 #include "gateway/front/idempotency_key.h"
 #include "gateway/front/outbound_caller.h"
+#include "gateway/front/result_headers.h"
 #include "platform/http/headers.h"
 
 namespace tercet::front {
@@ -37,6 +38,7 @@ class SiblingCalls::SiblingCall {
         own_key ? parse_idempotency_key(*own_key, scratch) : ByteView(scratch);
     if (!key) return after(0ns, [this, why = key.error().message] { end({.body = why}); });
     key_ = *key;
+    made_ = WallTime(std::chrono::milliseconds(stamp_of(as_uuid7(call.key))));
 
     Bytes headers;
     http::append_header(headers, "Host", callee_ + ".tercet");
@@ -96,15 +98,14 @@ class SiblingCalls::SiblingCall {
       obstacle_ = "this tenant has no guest named " + callee_;
       const RealTime now = owner_.clock_.now();
       if (!missing_since_) missing_since_ = now;
-      // One that was sent the call may yet be restored, and is then the only witness.
-      const bool awaits_restore = may_have_arrived_ && sent_to_;
-      if (awaits_restore || now - *missing_since_ < kPatienceForAName || !cluster.are_all_listed())
+      // One that any gateway sent the call to may yet be restored, and is then the only witness.
+      if (may_have_arrived_ || now - *missing_since_ < kPatienceForAName ||
+          !cluster.are_all_listed())
         return send_again(obstacle_);
-      return may_have_arrived_ ? end({.body = "the outcome is unknown: " + obstacle_}) : give_up();
+      return give_up();
     }
     missing_since_.reset();
-    if (may_have_arrived_ && sent_to_ && sent_to_ != callee.spec->id &&
-        callee.spec->archive.value.restored_as == RestoredAs::kNothing)
+    if (may_have_arrived_ && is_a_namesake(*callee.spec))
       return end({.body = "the outcome is unknown: " + callee_ + " was stopped and deployed anew"});
     if (!format_rules::identifies_callers(std::max(callee.format, callee.spec->format)))
       return send_again("it has yet to take the cluster's new format");
@@ -119,6 +120,12 @@ class SiblingCalls::SiblingCall {
     cluster.submit(callee.spec->id, input, gateway::Await::kReply,
                    lifetime_.guard([this](const gateway::Answer& answer) { hold(answer); }),
                    {.connection = kFirstConnection + guest_.value, .token = kSiblingToken});
+  }
+
+  // Whether an earlier sending would have gone to another guest, whose keys this one lacks.
+  bool is_a_namesake(const GuestSpec& callee) const {
+    if (callee.archive.value.restored_as != RestoredAs::kNothing) return false;
+    return sent_to_ ? sent_to_ != callee.id : made_ != WallTime{} && callee.born > made_;
   }
 
   // When the answer came here may depend on the callee's hosts. When it is to leave does not.
@@ -144,10 +151,8 @@ class SiblingCalls::SiblingCall {
       return end({.body = "the guest replied with a status that HTTP does not allow"});
     if (response.body.size() > http::Client::kLargeResponse && !find_room()) return;
 
-    Bytes headers;
-    http::append_end_to_end(headers, response.headers, [](const http::Header& header) {
-      return header.is("idempotent-replayed");
-    });
+    Bytes headers = headers_of_result(
+        response, [](const http::Header& header) { return header.is("idempotent-replayed"); });
     // The guest is told only of what may be its own repeat. See PlacedCall::take_outcome().
     if (answer.reply.replayed && has_own_key_ && (!is_repeat_ || response.status >= 400))
       http::append_header(headers, "Idempotent-Replayed", "true");
@@ -158,7 +163,7 @@ class SiblingCalls::SiblingCall {
   // If there is none, the reply waits in the callee's key table, and is asked for again.
   bool find_room() {
     if (has_room_ || !handler_.on_large) return true;
-    handler_.on_large(lifetime_.guard([this] {
+    handler_.on_large(kMaxBody, lifetime_.guard([this] {
       has_room_ = true;
       if (!has_turn_) after(0ns, [this] { send_in_turn(); });
     }));
@@ -179,6 +184,8 @@ class SiblingCalls::SiblingCall {
 
   void give_up() {
     if (has_epoch_ended()) return drop();
+    if (may_have_arrived_ && missing_since_ && !sent_to_)
+      return end({.body = "the outcome is unknown: " + obstacle_});
     end({.body = may_have_arrived_ ? "no response in time"
                                    : "the call was not carried out: " + obstacle_});
   }
@@ -202,6 +209,7 @@ class SiblingCalls::SiblingCall {
   const gateway::CallHandler handler_;
   std::optional<RealTime> missing_since_;  // The callee has not been listed since then.
   std::optional<GuestId> sent_to_;
+  WallTime made_;  // By the caller's calendar.
   std::list<SiblingCall>::iterator place_;
   Bytes key_;
   Bytes encoded_;  // The Request that the callee gets.

@@ -18,50 +18,75 @@ class UploadPacer {
 
   // When so many more bytes may be read, or empty if that is too far off. Requests for no guest
   // that is here have one allowance between them: give null.
-  std::optional<RealTime> take(const GuestSpec* guest, size_t bytes, RealTime now,
-                               Duration longest_wait = kLongestWait) {
+  std::optional<RealTime> take(const GuestSpec* guest, size_t bytes, RealTime now) {
     const std::lock_guard lock(mutex_);
-    ByteAllowance<RealTime>& allowance = guest ? guests_[guest->id] : strays_;
-    const uint32_t rate = guest ? guest->bandwidth_mib : GuestSpec::kUsualBandwidthMib;
-    if (allowance.turn_of(ByteAllowance<RealTime>::paid_ahead(bytes), rate, now) >
-        now + longest_wait)
-      return std::nullopt;
-    return allowance.take_on_credit(bytes, rate, now);
+    return line_of(guest).take(bytes, rate_of(guest), now);
   }
 
   // For a request that another gateway has read and passed on, `waited` after it arrived there.
-  // It cannot wait for its turn, so it is refused if that is too far off.
+  // It has had its turn there and cannot wait here. So it goes ahead of those that can, and is
+  // refused only if too much is passed on.
   bool admit_passed(const GuestSpec* guest, size_t bytes, Duration waited, RealTime now) {
-    if (!guest || waited < kHeldUp) return take(guest, bytes, now, kPassedAhead).has_value();
     const std::lock_guard lock(mutex_);
-    ByteAllowance<RealTime>& allowance = held_up_[guest->id];
-    if (allowance.turn_of(ByteAllowance<RealTime>::paid_ahead(bytes), guest->bandwidth_mib, now) >
-        now + kHeldUpAhead)
+    Line& line = line_of(guest);
+    const uint32_t rate = rate_of(guest);
+    const bool is_held_up = guest && waited >= kHeldUp;
+    const bool is_lump = is_held_up || (guest && bytes > Allowance::kBurstBytes);
+    Allowance& allowance = is_lump ? line.passed_in_lumps : line.passed;
+    if (allowance.turn_of(Allowance::paid_ahead(bytes), rate, now) >
+        now + (is_lump ? kLumpsAhead : kPassedAhead))
       return false;
-    allowance.take(bytes, guest->bandwidth_mib, now);
+    allowance.take(bytes, rate, now);
+    if (!is_held_up) line.take(bytes, rate, now);
     return true;
   }
 
   void forget(GuestId guest) {
     const std::lock_guard lock(mutex_);
     guests_.erase(guest);
-    held_up_.erase(guest);
   }
 
  private:
+  using Allowance = ByteAllowance<RealTime>;
+
+  // A client that gives up while its body is unread cannot be told from one that waits: its close
+  // is behind that body. If such clients try again, they keep the line long, and every turn goes to
+  // one that has gone. No burst keeps the wait above this for longer than kLongestWait. So a line
+  // that does is held to this, until it has emptied.
+  static constexpr Duration kStandingWait = 1s;
   // Each gateway holds a guest's uploads to its allowance. What several pass on together may be
   // this far beyond it.
   static constexpr Duration kPassedAhead = 250ms;
   // Requests that waited for a move or for a link come all at once, although they were sent within
-  // the allowance. They have one of their own, with room for the 2 s that they may have waited at
-  // the old owner and the 2 s on their way. So they do not take the turns of new ones either.
+  // the allowance. So do the bytes of one large request. They have an allowance of their own, with
+  // room for the 2 s that they may have waited at the old owner and the 2 s on their way.
   static constexpr Duration kHeldUp = 50ms;
-  static constexpr Duration kHeldUpAhead = 4s;
+  static constexpr Duration kLumpsAhead = 4s;
+
+  struct Line {
+    Allowance turns;
+    Allowance passed;
+    Allowance passed_in_lumps;
+    RealTime last_short;
+    bool is_standing = false;
+
+    std::optional<RealTime> take(size_t bytes, uint32_t rate, RealTime now) {
+      const Duration wait = turns.turn_of(Allowance::paid_ahead(bytes), rate, now) - now;
+      if (wait <= kStandingWait) last_short = now;
+      is_standing = wait > 0ns && (is_standing || now - last_short > kLongestWait);
+      if (wait > (is_standing ? kStandingWait : kLongestWait)) return std::nullopt;
+      return turns.take_on_credit(bytes, rate, now);
+    }
+  };
+
+  Line& line_of(const GuestSpec* guest) { return guest ? guests_[guest->id] : strays_; }
+  static uint32_t rate_of(const GuestSpec* guest) {
+    return guest ? guest->bandwidth_mib : GuestSpec::kUsualBandwidthMib;
+  }
 
   std::mutex mutex_;
-  std::unordered_map<GuestId, ByteAllowance<RealTime>> guests_;
-  std::unordered_map<GuestId, ByteAllowance<RealTime>> held_up_;
-  ByteAllowance<RealTime> strays_;
+  std::unordered_map<GuestId, Line> guests_;
+  Line strays_;
 };
 
 }  // namespace tercet::front

@@ -16,6 +16,7 @@
 #include "gateway/core/gateway.h"
 #include "gateway/front/file_ticket.h"
 #include "gateway/front/outbound_caller.h"
+#include "gateway/main/directory_age.h"
 #include "gateway/main/heap_grower.h"
 #include "gateway/main/review_routes.h"
 #include "gateway/main/tenant_routes.h"
@@ -145,6 +146,8 @@ class GatewayRole final : public node::NodeRole {
     cluster::Context context = node_.context();
     context.measure_effort = [this] { return cluster::Effort{.waited = gateway_.time_missed()}; };
     agent_.emplace(std::move(context), self_, agent_handler());
+    directory_age_.emplace(node_.loop(), node_.context().store, agent_->mirror(),
+                           [this](RealTime until) { routes_.fresh_until = until; });
     add_guest_route("GET", "/v1/hosted/*/logs",
                     [this](GuestId guest, const node::Exchange& exchange) {
                       send_guest_log(gateway_, node_.loop(), *gateway_.spec_of(guest), exchange);
@@ -442,7 +445,10 @@ class GatewayRole final : public node::NodeRole {
             {.verdict = Verdict::kRateLimited, .reason = "over the guest's allowance of bytes"});
       gateway_.submit(guest, input, await, std::move(respond), arrival);
     };
-    caller_->reach_siblings_by({find, submit, [this] { return agent_->are_all_listed(); }});
+    caller_->reach_siblings_by({find, submit, [this] {
+                                  return agent_->are_all_listed() &&
+                                         node_.loop().now() < directory_age_->fresh_until();
+                                }});
   }
 
   // Relay::Handler::admits.
@@ -539,6 +545,7 @@ class GatewayRole final : public node::NodeRole {
   std::optional<net::Poller::StayAwake> vigil_;
   std::optional<Relay> relay_;
   std::optional<cluster::GatewayAgent> agent_;
+  std::optional<DirectoryAge> directory_age_;
   cluster::StoreProxy proxy_{node_.context()};
   std::unique_ptr<Listener> proxy_listener_;
   std::unique_ptr<Timer> last_replies_;

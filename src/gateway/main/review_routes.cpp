@@ -6,6 +6,7 @@
 
 #include "cluster/api/archive.h"
 #include "common/base/codec.h"
+#include "gateway/main/hidden_secrets.h"
 
 namespace tercet::gateway {
 
@@ -28,13 +29,15 @@ void list_held_calls(const Gateway& gateway, GuestId guest, const node::Exchange
       .hold = api::kHolds.at(static_cast<size_t>(status.hold)),
       .doubts_keys = status.doubts_keys,
       .unsent = exchange.query.empty() ? status.unsent : std::vector<uint64_t>()};
+  const HiddenSecrets secrets(*gateway.spec_of(guest));
   for (const auto& [number, output] : status.calls) {
     if (view.calls.size() == kMostListed) break;
     if (!exchange.query.empty() && number <= after) continue;
     const Request request = decode<Call>(output.payload.view()).value_or(Call{}).request;
-    const auto shown = [](ByteView text) { return Bytes(text.substr(0, kMostShown)); };
+    const auto shown = [&](ByteView text) { return secrets.in_text(text, kMostShown); };
     view.calls.push_back({number, shown(request.method), shown(request.target),
-                          shown(request.headers), shown(request.body), output.at == VirtualTime{}});
+                          secrets.in_headers(request.headers, kMostShown), shown(request.body),
+                          output.at == VirtualTime{}});
   }
   exchange.reply(view);
 }

@@ -18,6 +18,7 @@ front::Directory::Location location_of(const RouteTable::Route& route) {
 
 void RouteCache::refresh() {
   is_complete_ = table_.is_complete;
+  fresh_until_ = table_.fresh_until;
   are_all_listed_ = table_.are_all_listed;
   if (const uint64_t version = table_.version(); std::exchange(version_, version) == version)
     return;

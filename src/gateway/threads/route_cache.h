@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "common/base/clock.h"
 #include "gateway/front/front.h"
 #include "gateway/threads/route_table.h"
 
@@ -20,7 +21,7 @@ class RouteCache final : public front::Directory {
 
   Location locate(ByteView name) const override;
   Location locate_by_host(ByteView headers) const override;
-  bool are_all_listed() const override { return are_all_listed_; }
+  bool are_all_listed() const override { return are_all_listed_ && real_now() < fresh_until_; }
   bool is_healthy() const override;
   bool is_local(GuestId guest) const { return local_.contains(guest); }
 
@@ -40,6 +41,7 @@ class RouteCache final : public front::Directory {
   bool has_host_names_ = false;
   bool is_complete_ = false;
   bool are_all_listed_ = false;
+  RealTime fresh_until_;
   RouteTable::LocalGuests local_;
   std::vector<Duration> ticks_{kLongestTick};  // Each length once, shortest first.
 };

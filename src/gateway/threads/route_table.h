@@ -37,6 +37,7 @@ class RouteTable {
 
   std::atomic<bool> is_complete = false;     // Until then an unknown guest may yet exist.
   std::atomic<bool> are_all_listed = false;  // See front::Directory.
+  std::atomic<RealTime> fresh_until = RealTime::max();  // Later, it may lack a guest.
   std::atomic<bool> is_leaving = false;
 
  private:

@@ -67,8 +67,9 @@ class Client {
 
   // A response has more than kLargeResponse bytes, and is not yet whole. No more of it is read
   // until `read_on` is called, which must not be after its request has ended. The timeout runs
-  // meanwhile. It is called once more if the response passes kMaxBody.
-  using OnLarge = std::function<void(Task read_on)>;
+  // meanwhile. It is called again if the response passes `bytes`, which is 128 KiB, then kMaxBody,
+  // and then kMaxLargeBody.
+  using OnLarge = std::function<void(size_t bytes, Task read_on)>;
   static constexpr size_t kLargeResponse = 16 << 10;
 
   // The error if a connection that had served before ended with no byte of the response. Most

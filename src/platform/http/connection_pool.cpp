@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <charconv>
 
+#include "common/exchange/large_body.h"
 #include "platform/http/client_connection.h"
 #include "platform/http/headers.h"
 
 namespace tercet::http {
 namespace {
 
+constexpr size_t kFirstRoom = 128 << 10;
 constexpr size_t kKeptCapacity = 16 << 10;
 // Between two turns' worth the loop reads, and may find that the server is answering again.
 constexpr int kTimeoutsPerTurn = 64;
@@ -110,10 +112,16 @@ class ConnectionPool::Connection final : public ClientConnection {
     if (calls_.empty()) return on_failure("a response came unasked");
     Call& call = calls_.front();
     if (!call.done || !call.on_large || parser().buffered() <= call.room) return;
-    call.room = call.room < kMaxBody ? kMaxBody + 2 * kMaxHeaders : SIZE_MAX;
+    const size_t wanted = call.room < kFirstRoom ? kFirstRoom
+                          : call.room < kMaxBody ? kMaxBody
+                                                 : kMaxLargeBody;
+    call.room = wanted < kMaxLargeBody ? wanted + 2 * kMaxHeaders : SIZE_MAX;
     pause(true);
     const Client::OnLarge outlives_call = call.on_large;
-    outlives_call(lifetime().guard([this] { pause(false); }));
+    // TLS may have the rest already, and then `read_on` is not for the next response.
+    outlives_call(wanted, lifetime().guard([this, asked = ++pauses_] {
+      if (asked == pauses_) pause(false);
+    }));
   }
 
   void pause(bool paused) {
@@ -185,6 +193,7 @@ class ConnectionPool::Connection final : public ClientConnection {
   bool in_handshake_ = true;
   Calls calls_;
   Bytes outbox_;
+  uint64_t pauses_ = 0;
   bool has_written_ = false;
   bool has_served_ = false;
   bool flushing_soon_ = false;

@@ -26,7 +26,7 @@ class OutboundCallsTest : public testing::Test {
   // Places a call whose response proves large, and notes when that may be read.
   void place_large(uint64_t number) {
     place(number);
-    on_large[number]([this, number] { read.push_back(number); });
+    on_large[number](kMaxBody, [this, number] { read.push_back(number); });
   }
   size_t count_sealed(RealTime from, Duration length) {
     size_t count = 0;
@@ -37,7 +37,7 @@ class OutboundCallsTest : public testing::Test {
 
   GuestSpec spec{};
   std::map<uint64_t, std::function<void(const Response&)>> under_way;
-  std::map<uint64_t, std::function<void(Task)>> on_large;
+  std::map<uint64_t, std::function<void(size_t, Task)>> on_large;
   std::vector<uint64_t> read;
   std::function<bool()> is_current;
   bool has_quorum = true;
@@ -153,7 +153,7 @@ TEST_F(OutboundCallsTest, AResultIsKeptForTheNextGatewayUntilItIsSaved) {
   EXPECT_FALSE(news_of(3, 77).result) << "another call with the same number";
   EXPECT_TRUE(news_of(5).unsent_in.at(0).has_ended);
 
-  on_large[4]([&] { under_way[4]({200, "", Bytes(kMaxBody, 'x')}); });
+  on_large[4](kMaxBody, [&] { under_way[4]({200, "", Bytes(kMaxBody, 'x')}); });
   EXPECT_EQ(news_of(4).result.value().body.size(), kMaxBody);
 }
 
@@ -162,6 +162,28 @@ TEST_F(OutboundCallsTest, AResultThatOutlivesItsEpochIsDropped) {
   calls.reset();
   under_way[1]({200});
   EXPECT_EQ(wakings, 0);
+}
+
+TEST_F(OutboundCallsTest, ResponsesThatStallAtOneOriginKeepNoOthersFromBeingRead) {
+  for (uint64_t number = 1; number <= 100; ++number) place_large(number);
+  calls->place(101, encode(Call{1s, {"GET", "http://bank/"}}));
+  on_large[101](kMaxBody, [&] { read.push_back(101); });
+  EXPECT_EQ(read.back(), 101u);
+}
+
+TEST_F(OutboundCallsTest, AResultThatTheNextGatewayHasTakenLeavesItsRoom) {
+  const std::shared_ptr<CallRecord> record = calls->record();
+  for (uint64_t number = 1; number <= 40; ++number) {
+    place_large(number);
+    record->on_sending({{}, number});
+  }
+  calls.reset();
+  for (uint64_t number = 1; number <= read.size(); ++number) {
+    under_way[number]({200, "", Bytes(kMaxBody, 'x')});
+    CallNews news;
+    record->add_news({{}, number}, news);
+  }
+  EXPECT_EQ(read.size(), 40u);
 }
 
 }  // namespace

@@ -13,14 +13,15 @@ namespace {
 class SiblingCallsTest : public testing::Test {
  protected:
   SiblingCallsTest() {
-    calls.set_cluster({[this](const std::string&) {
-                         return SiblingCalls::Callee{&callee, Format::kFourth};
-                       },
-                       [this](GuestId, const ClientInput& input, gateway::Await,
-                              gateway::Respond respond, Arrival) {
-                         keys.emplace_back(input.key);
-                         respond_to_last = std::move(respond);
-                       }});
+    calls.set_cluster(
+        {[this](const std::string&) {
+           return SiblingCalls::Callee{is_listed ? &callee : nullptr, Format::kFourth};
+         },
+         [this](GuestId, const ClientInput& input, gateway::Await, gateway::Respond respond,
+                Arrival) {
+           keys.emplace_back(input.key);
+           respond_to_last = std::move(respond);
+         }});
   }
   ~SiblingCallsTest() override { process.loop.stop(); }
 
@@ -30,7 +31,7 @@ class SiblingCallsTest : public testing::Test {
                 {[this](const Response& response) {
                    result = {response.status, Bytes(response.headers), Bytes(response.body)};
                  },
-                 [this](Task task) { read_on = std::move(task); }});
+                 [this](size_t, Task task) { read_on = std::move(task); }, inherited});
     pass(1ms);
   }
   void pass(Duration span) {
@@ -53,6 +54,8 @@ class SiblingCallsTest : public testing::Test {
   std::vector<Bytes> keys;
   gateway::Respond respond_to_last;
   Task read_on;
+  std::optional<VirtualTime> inherited;
+  bool is_listed = true;
   std::optional<http::OwnedResponse> result;
 };
 
@@ -110,7 +113,7 @@ TEST_F(SiblingCallsTest, ACallKeepsItsPlaceWhileItsGuestHasNoRoomForResults) {
   record.room().occupy(1, 100 << 20);
   one.end_with_result({1}, &record);
   EXPECT_FALSE(one.take({1}));
-  record.room().release(100 << 20);
+  record.room().release(1);
   EXPECT_TRUE(one.take({1}));
 }
 
@@ -127,6 +130,32 @@ TEST(CallTarget, IsPrivateOrASiblingOnlyIfARuleNamesIt) {
   EXPECT_EQ(target("http://Books.tercet:80/").value().sibling, "books");
   EXPECT_FALSE(target("http://vault.tercet/"));
   EXPECT_FALSE(target("http://books.tercet:080/")) << "its replicas have not stamped its key";
+}
+
+TEST_F(SiblingCallsTest, AnInheritedCallAwaitsItsCalleesRestore) {
+  inherited.emplace();
+  is_listed = false;
+  place();
+  pass(5s);
+  is_listed = true;
+  pass(1s);
+  ASSERT_EQ(keys.size(), 1u);
+  reply({200});
+  EXPECT_EQ(result.value().status, 200);
+}
+
+TEST_F(SiblingCallsTest, AnInheritedCallIsNotSentToANewerNamesake) {
+  inherited.emplace();
+  callee.born = WallTime(2s);
+  place();
+  EXPECT_TRUE(keys.empty());
+  EXPECT_EQ(result.value().status, 0);
+}
+
+TEST_F(SiblingCallsTest, AResultThatIsPassedOnFreesNoKey) {
+  place();
+  reply({429, "Cache-Control: no-cache, no-store\r\nRetry-After: 1\r\n"});
+  EXPECT_EQ(result.value().headers, "Cache-Control: no-cache\r\nRetry-After: 1\r\n");
 }
 
 }  // namespace

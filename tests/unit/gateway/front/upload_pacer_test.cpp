@@ -29,5 +29,20 @@ TEST_F(PassedUploads, ThoseThatWaitedForAMoveAreAdmittedWithinABoundAndTakeNoTur
   EXPECT_TRUE(pacer.admit_passed(&spec, kMib, 0ns, now));
 }
 
+TEST_F(PassedUploads, ALargeOneGetsNoSmallOneRefused) {
+  EXPECT_TRUE(pacer.take(&spec, 16 * kMib, now));
+  EXPECT_TRUE(pacer.admit_passed(&spec, 16 * kMib, 0ns, now));
+  EXPECT_TRUE(pacer.admit_passed(&spec, 6000, 0ns, now));
+}
+
+TEST(Uploads, ALineThatRetriesKeepLongIsCutToASecond) {
+  UploadPacer pacer;
+  Duration last_wait{};
+  for (RealTime now{1h}; now < RealTime(1h + 30s); now += 20ms) {
+    if (const auto turn = pacer.take(nullptr, kMib, now)) last_wait = *turn - now;
+  }
+  EXPECT_LE(last_wait, 1s);
+}
+
 }  // namespace
 }  // namespace tercet::front
