@@ -8,6 +8,7 @@ from harness import ClusterTest, request, wait_until
 class StaleDirectory(ClusterTest):
     def test_an_unknown_name_gets_503_while_etcd_is_silent(self):
         self.start(hosts=3)
+        self.cluster.deploy("shop")  # A cluster that has never had a guest denies none.
         url = self.cluster.nodes["g1"]["url"] + "/g/nobody/"
         wait_until("it is denied", lambda: request("GET", url).status == 404)
         self.cluster.send(signal.SIGSTOP, *self.cluster.ids("e"))

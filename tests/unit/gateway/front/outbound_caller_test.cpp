@@ -242,7 +242,7 @@ TEST_F(OutboundCallerTest, ASmallBodyThatUnpacksToALargeOneWaitsForRoom) {
   size_t size = 0;
   caller.place(spec, 1, {30s, {"POST", url + "/packed", "", "1048576"}},
                {[&](const Response& response) { size = response.body.size(); },
-                [&](Task task) { read_on = std::move(task); }});
+                [&](size_t, Task task) { read_on = std::move(task); }});
   ASSERT_TRUE(eventually([&] { return read_on != nullptr; }));
   EXPECT_EQ(size, 0u);
   read_on();
@@ -337,7 +337,10 @@ TEST_F(OutboundCallerTest, ALargeResponseWaitsUnreadUntilThereIsRoomForIt) {
   Task read_on;
   std::optional<size_t> size;
   const gateway::CallHandler handler{[&](const Response& response) { size = response.body.size(); },
-                                     [&](Task task) { read_on = std::move(task); }};
+                                     [&](size_t bytes, Task task) {
+                                       if (bytes >= kMaxBody) return task();
+                                       read_on = std::move(task);
+                                     }};
   caller.place(spec, 1, {30s, {"GET", url + "/largest"}}, handler);
   ASSERT_TRUE(eventually([&] { return read_on != nullptr; }));
   for (uint64_t other = 2; other < 50; ++other) EXPECT_EQ(place({"GET", url}, other).status, 201);
@@ -348,8 +351,9 @@ TEST_F(OutboundCallerTest, ALargeResponseWaitsUnreadUntilThereIsRoomForIt) {
 
 TEST_F(OutboundCallerTest, ALargeResponseThatFindsNoRoomTimesOut) {
   Bytes reason;
-  caller.place(spec, 1, {100ms, {"GET", url + "/largest"}},
-               {[&](const Response& response) { reason = response.body; }, [](const Task&) {}});
+  caller.place(
+      spec, 1, {100ms, {"GET", url + "/largest"}},
+      {[&](const Response& response) { reason = response.body; }, [](size_t, const Task&) {}});
   EXPECT_TRUE(eventually([&] { return reason == "no response in time"; }));
 }
 
