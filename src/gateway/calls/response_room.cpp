@@ -63,7 +63,11 @@ void ResponseRoom::stop_waiting() {
 size_t ResponseRoom::places_in(const Step& step) const {
   constexpr size_t kMostLarge = 2;
   if (is_full()) return 0;
-  return step.bytes > kMaxBody ? kMostLarge : (limit_ - used_ + step.bytes - 1) / step.bytes;
+  if (step.bytes > kMaxBody) return kMostLarge;
+  // A buffer doubles as it grows, and a read may overshoot, so a small place costs more than it
+  // says.
+  const size_t cost = std::max(step.bytes, kMaxBody / 2);
+  return (limit_ - used_ + cost - 1) / cost;
 }
 
 // Of 16 places, the first origin can take 16, the next 8 more, the next 4, and so on. Beyond those,
