@@ -3,7 +3,7 @@
 import json
 import subprocess
 
-from harness import TERCET, is_running, request, tercet, wait_until
+from harness import TERCET, is_running, tercet, wait_until
 from links import Etcd
 from shops import ShopTest
 
@@ -14,10 +14,6 @@ class TillTest(ShopTest):
     def pay(self):
         """Returns how many payments the till has taken."""
         return self.cluster.insist("till", "POST", "/transfer", PAYMENT).json["seq"]
-
-    def statuses_with(self, *tokens):
-        url = self.cluster.guest("till")["url"] + "/total"
-        return [request("GET", url, token=token).status for token in tokens]
 
     def as_ann(self, *words):
         """Runs a command as the tenant ann, whether or not it succeeds."""

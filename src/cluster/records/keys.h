@@ -26,6 +26,7 @@ inline const std::string kDrains = kState + "drains/";
 inline const std::string kArchivers = kState + "archivers/";
 inline const std::string kSite = kState + "site";  // See archiver/core/site_watcher.h.
 inline const std::string kRestoredSites = kState + "restored-sites/";
+inline const std::string kRestores = kState + "restores/";
 inline const std::string kModules = kState + "modules/";
 inline const std::string kKept = kState + "kept/";              // Each host writes its own.
 inline const std::string kRemembered = kState + "remembered/";  // Each controller writes its own.

@@ -75,6 +75,7 @@ TERCET_RECORD(BookRecord)
 TERCET_RECORD(ActionRecord)
 TERCET_RECORD(QuotaRecord)
 TERCET_RECORD(HeldNameRecord)
+TERCET_RECORD(RestoreRecord)
 #undef TERCET_RECORD
 
 std::optional<GuestSpec> spec_named(uint64_t spec_checksum, const std::optional<Bytes>& stored) {

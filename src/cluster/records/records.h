@@ -218,6 +218,20 @@ struct HeldNameRecord {
   TERCET_FIELDS(tenant)
 };
 
+// A restore from the archive that can no longer be undone: see
+// controller/commands/archive_restorer.h.
+struct RestoreRecord {
+  GuestId succession;
+  uint64_t generation = 0;  // The successor's.
+  std::optional<WallTime> until;
+  bool force = false;
+  Actor by;
+  GuestId original;  // The guest that has the name meanwhile, if any,
+  Epoch fence;       // and the epoch in which it is held, if it is.
+
+  TERCET_FIELDS(succession, generation, until, force, by, original, fence)
+};
+
 // Both exist for each record above. Parsing refuses a format that this program
 // does not know.
 template <class Record>

@@ -1,29 +1,74 @@
 #include "controller/commands/archive_restorer.h"
 
-#include "common/base/check.h"
+#include "cluster/records/keys.h"
 #include "common/base/format_rules.h"
+#include "common/base/probe.h"
+#include "controller/policy/timings.h"
 
 namespace tercet::controller {
 namespace {
 
-using archive::ArchiverPoll;
+constexpr Duration kLostSourcePatience = 3s;
+// The waits between attempts double from a second. After so many the caller is told.
+constexpr unsigned kFailuresBorne = 5;
 
-constexpr Duration kArchiverAnswerPatience = 3s;
-constexpr Duration kReplayPatience = 10s;  // Between two signs of life.
+ArchiveRestore order_in(const std::string& name, const cluster::RestoreRecord& record) {
+  return {name, record.succession, /*replace=*/true, record.force, record.until, record.by};
+}
+
+tl::unexpected<Refusal> was_overtaken(const std::string& name) {
+  return refuse(Refusal::Kind::kUndone, "{} has been restored elsewhere meanwhile", name);
+}
+
+// Enough of its hosts have its state to give it to the others.
+bool has_taken_its_origin(const Guest& guest) {
+  return !guest.needs_origin() ||
+         (!guest.assignment().fresh &&
+          (guest.is(GuestState::kServing) || guest.is(GuestState::kHalted)) &&
+          !guest.report->is_restoring);
+}
 
 }  // namespace
 
+ArchiveRestorer::ArchiveRestorer(const cluster::Context& context, const Parts& parts)
+    : context_(context), parts_(parts) {
+  for (const Store::Item& item : parts.mirror.under(cluster::keys::kRestores)) {
+    const auto record = context.read<cluster::RestoreRecord>(item).if_sound();
+    if (!record) continue;
+    const std::string name = item.key.substr(cluster::keys::kRestores.size());
+    Job& job = jobs_[name];
+    job.order = order_in(name, *record);
+    job.record = record;
+    job.is_committed = true;
+    if (const Guest* successor = find_successor(job)) {
+      job.record->original = successor->id();
+      // No archiver has answered this leader yet.
+      job.next_attempt = context.loop.now() + 2 * kLostSourcePatience;
+    }
+    const Guest* original = parts.state.find(record->original);
+    if (original && original->assignment().epoch == record->fence)
+      parts.stopper.hold_again(*original, record->force);
+  }
+}
+
 Outcome<> ArchiveRestorer::check(const ArchiveRestore& order) const {
-  if (jobs_.contains(order.name))
+  const auto is_own = [&](const Tenant& tenant) {
+    return order.by.tenant.empty() || order.by.tenant == tenant;
+  };
+  // An order takes the place of one that only waits, and for which nobody does.
+  const auto earlier = jobs_.find(order.name);
+  if (earlier != jobs_.end() && (earlier->second.attempt || earlier->second.done))
     return refuse(Refusal::Kind::kConflict, "{} is being restored already", order.name);
-  if (archivers_.all().empty())
+  if (parts_.archivers.all().empty())
     return refuse(Refusal::Kind::kInvalid, "this cluster has no archivers: see docs/archive.md");
-  if (!format_rules::has_archive(state_.format()))
+  if (!format_rules::has_archive(parts_.state.format()))
     return refuse(Refusal::Kind::kNotYet, "not every node has joined with this release: try again");
-  const Guest* listed = state_.find(order.name);
-  const bool may_replace =
-      listed && order.replace && (order.by.tenant.empty() || order.by.tenant == listed->tenant());
-  if (listed && !may_replace) {
+  const auto quarantined = parts_.state.quarantined().find(order.name);
+  const bool has_damaged_record = quarantined != parts_.state.quarantined().end();
+  if (has_damaged_record && is_own(quarantined->second.spec.tenant))
+    return is_quarantined(order.name);
+  const Guest* listed = parts_.state.find(order.name);
+  if (has_damaged_record || (listed && !(order.replace && is_own(listed->tenant())))) {
     return refuse(Refusal::Kind::kConflict,
                   "a guest named {} exists: --replace puts the restored one in its place",
                   order.name);
@@ -40,207 +85,195 @@ Outcome<> ArchiveRestorer::check(const ArchiveRestore& order) const {
 void ArchiveRestorer::start(ArchiveRestore order, Done<GuestStatus> done) {
   if (const Outcome<> checked = check(order); !checked)
     return done(tl::unexpected(checked.error()));
-  if (const Guest* listed = state_.find(order.name))
-    order.succession = succession_of(listed->record.spec);
   Job& job = jobs_[order.name];
   job.order = std::move(order);
   job.done = std::move(done);
-  job.poll = ArchiverPoll::ask(context_.loop, context_.network, archivers_.all(),
-                               archive::AskSuccessions{job.order.name, job.order.until},
-                               kArchiverAnswerPatience,
-                               [this, &job](const auto& all) { choose_succession(job, all); });
+  job.is_committed = false;
+  begin(job);
 }
 
-// Of several guests that have had the name, it is the one that had it last.
-void ArchiveRestorer::choose_succession(
-    Job& job, const ArchiverPoll::Answers<archive::AskSuccessions>& answers) {
-  const ArchiveRestore& order = job.order;
-  const archive::SuccessionSummary* newest = nullptr;
-  ArchiverAddress holder;
-  for (const auto& [archiver, summaries] : answers) {
-    for (const archive::SuccessionSummary& each : summaries) {
-      if ((!order.by.tenant.empty() && each.tenant != order.by.tenant) ||
-          each.succession != order.succession.value_or(each.succession) ||
-          (newest &&
-           std::tie(each.born, each.replayable) <= std::tie(newest->born, newest->replayable))) {
-        continue;
-      }
-      newest = &each;
-      holder = archiver;
+// Between attempts.
+
+const Guest* ArchiveRestorer::find_successor(const Job& job) const {
+  const Guest* listed = parts_.state.find(job.order.name);
+  const bool is_it = listed && job.record &&
+                     succession_of(listed->record.spec) == job.record->succession &&
+                     listed->record.spec.archive.value.generation == job.record->generation;
+  return is_it ? listed : nullptr;
+}
+
+void ArchiveRestorer::tick() {
+  for (auto next = jobs_.begin(); next != jobs_.end();) {
+    if (Job& job = next++->second; !job.attempt) carry_on(job);
+  }
+}
+
+void ArchiveRestorer::carry_on(Job& job) {
+  const RealTime now = context_.loop.now();
+  const Guest* listed = parts_.state.find(job.order.name);
+  if (const Guest* successor = find_successor(job)) {
+    if (has_taken_its_origin(*successor)) {
+      if (!job.done) end(job, GuestStatus{});
+      return;
     }
+    const auto& source = successor->record.spec.archive.value.origin_source;
+    // With no report, nobody can tell whether it still needs that.
+    if (!successor->report || !source || parts_.archivers.answers(*source))
+      job.next_attempt = now + kLostSourcePatience;
+  } else if ((listed ? listed->id() : GuestId{}) != job.record->original) {
+    return end(job, was_stopped_meanwhile(job.order.name));
   }
-  if (!newest) {
-    return finish(job, refuse(Refusal::Kind::kNotFound,
-                              "no archiver that answered has a guest named {}", order.name));
-  }
-
-  std::vector<ArchiverAddress> answered;
-  size_t witnesses = 0;
-  job.replay.succession = newest->succession;
-  job.replay.until = order.until;
-  bool has_the_time = !order.until;
-  for (const auto& [name, set] : archivers_.sets()) {
-    if (std::ranges::count(set.members, holder) == 0) continue;
-    job.set = name;
-    job.members = set.members;
-    job.set_size = std::max(set.size, set.members.size());
-    for (const auto& [archiver, summaries] : answers) {
-      if (std::ranges::count(set.members, archiver) == 0) continue;
-      answered.push_back(archiver);
-      const auto own =
-          std::ranges::find(summaries, newest->succession, &archive::SuccessionSummary::succession);
-      if (own == summaries.end()) continue;
-      job.generation = std::max(job.generation, own->generation + 1);
-      witnesses += own->replayable && (!own->is_copy || order.force);
-      has_the_time |= own->has_the_time;
-    }
-  }
-  // Before any seal, so that a restore that cannot succeed stops no original.
-  if (const Outcome<> enough = check_witnesses(job, witnesses); !enough)
-    return finish(job, tl::unexpected(enough.error()));
-  if (!has_the_time) {
-    return finish(job, refuse(Refusal::Kind::kInvalid,
-                              "the archive does not have {} as of that time: see --retention-hours",
-                              order.name));
-  }
-  const Guest* listed = state_.find(order.name);
-  if (listed && succession_of(listed->record.spec) == job.replay.succession)
-    return stop_original(job);
-  job.members = answered;
-  seal(job);
+  if (now < job.next_attempt) return;
+  TERCET_PROBE("controller: took a recorded restore up again");
+  context_.log(fmt::format("{}: its restore is taken up again", job.order.name));
+  begin(job);
 }
 
-Outcome<> ArchiveRestorer::check_witnesses(const Job& job, size_t count) const {
-  if (count >= (job.order.force ? 1 : archive_quorum(job.set_size))) return {};
-  return refuse(Refusal::Kind::kUndone,
-                "{} of the {} archivers of {} can vouch for its last calls, and {} must: start the "
-                "others and try again. With --force the operator goes on from one, as a fork that "
-                "may lack calls",
-                count, job.set_size, job.order.name, archive_quorum(job.set_size));
-}
+// An attempt.
 
-void ArchiveRestorer::stop_original(Job& job) {
-  const auto on_stopped = [this, &job](const Outcome<>& stopped) {
-    job.decide_removal = nullptr;
-    stopped ? seal(job) : finish(job, tl::unexpected(stopped.error()));
-  };
-  const auto on_fenced = [this, &job](Done<> decide) {
-    job.decide_removal = std::move(decide);
-    replay_original(job);
-  };
-  const ArchiveRestore order = job.order;  // The job may end in the call.
-  commands_.stop(order.name, std::nullopt, job.lifetime.guard(on_stopped), order.by, order.force,
-                 job.lifetime.guard(on_fenced));
-}
-
-void ArchiveRestorer::replay_original(Job& job) {
-  job.poll = ArchiverPoll::ask(context_.loop, context_.network, job.members,
-                               archive::AskSuccessions{job.order.name}, kArchiverAnswerPatience,
-                               [this, &job](const auto& answers) {
-                                 Summaries summaries;
-                                 job.members.clear();
-                                 for (const auto& [archiver, all] : answers) {
-                                   job.members.push_back(archiver);
-                                   for (const archive::SuccessionSummary& each : all) {
-                                     if (each.succession != job.replay.succession) continue;
-                                     job.generation = std::max(job.generation, each.generation + 1);
-                                     summaries.emplace_back(archiver, each);
-                                   }
-                                 }
-                                 choose_replayers(job, summaries);
-                               });
-}
-
-void ArchiveRestorer::seal(Job& job) {
-  job.poll = ArchiverPoll::ask(
-      context_.loop, context_.network, job.members,
-      archive::AskSeal{job.replay.succession, job.generation}, kArchiverAnswerPatience,
-      [this, &job](const Summaries& granted) { choose_replayers(job, granted); });
-}
-
-void ArchiveRestorer::choose_replayers(Job& job, const Summaries& summaries) {
-  Witnesses witnesses, from_s3;
-  for (const auto& [archiver, summary] : summaries) {
-    if (!summary || !summary->replayable) continue;
-    (summary->is_copy ? from_s3 : witnesses).emplace_back(archiver, *summary->replayable);
-  }
-  job.has_quorum = witnesses.size() >= archive_quorum(job.set_size);
-  if (!job.has_quorum && job.order.force)
-    witnesses.insert(witnesses.end(), from_s3.begin(), from_s3.end());
-  if (const Outcome<> enough = check_witnesses(job, witnesses.size()); !enough)
-    return finish(job, tl::unexpected(enough.error()));
-  // Among equals, each guest prefers another, so that a whole site's replays are spread.
-  std::ranges::sort(witnesses, std::greater(), [&](const auto& witness) {
-    return std::pair(witness.second, checksum(encode(witness.first.id, job.replay.succession)));
+Done<> ArchiveRestorer::then(Job& job, Step step) {
+  return job.lifetime.guard([this, &job, step](const Outcome<>& outcome) {
+    outcome ? (this->*step)(job) : fail(job, outcome.error());
   });
-  // What a quorum has confirmed is on at least so many of the witnesses.
-  const size_t absent = job.set_size - witnesses.size();
-  const size_t quorum = archive_quorum(job.set_size);
-  const size_t copies = quorum > absent ? quorum - absent : 1;
-  job.replay.at_least = witnesses.at(copies - 1).second;
-  if (job.replayed && job.replayed->at_least >= job.replay.at_least) return deploy(job);
-  job.replayers.clear();
-  for (const auto& [archiver, point] : witnesses) {
-    if (job.order.until || point >= job.replay.at_least)
-      job.replayers.insert(job.replayers.begin(), archiver);
+}
+
+void ArchiveRestorer::begin(Job& job) {
+  job.lifetime.renew();
+  job.original.reset();
+  std::string shunned;
+  if (const Guest* listed = parts_.state.find(job.order.name)) {
+    job.original = listed->id();
+    job.order.succession = succession_of(listed->record.spec);
+    const auto& source = listed->record.spec.archive.value.origin_source;
+    if (source && !has_taken_its_origin(*listed)) shunned = source->id;
   }
-  replay(job);
+  job.attempt = std::make_unique<SuccessionReplay>(context_, parts_.archivers, job.order, shunned);
+  job.attempt->choose(then(job, &ArchiveRestorer::hold_original));
+}
+
+void ArchiveRestorer::hold_original(Job& job) {
+  if (is_overtaken(job)) return end(job, was_overtaken(job.order.name));
+  const ArchiveRestore order = job.order;  // The job may end in the call.
+  if (job.original) {
+    const Guest* original = parts_.state.find(*job.original);
+    if (!original) return end(job, was_stopped_meanwhile(order.name));
+    return parts_.stopper.hold(*original, then(job, &ArchiveRestorer::replay), order.force);
+  }
+  if (order.force || job.is_committed || !parts_.kept.has_guest_of(job.attempt->succession()))
+    return replay(job);
+  fail(job, refuse(Refusal::Kind::kUndone,
+                   "hosts still keep {}, with inputs that the archive may lack: the operator's "
+                   "`tercet rebuild` brings it back. With --force the archive's takes its place",
+                   order.name)
+                .value());
 }
 
 void ArchiveRestorer::replay(Job& job) {
-  if (job.replayers.empty()) {
-    return finish(job, refuse(Refusal::Kind::kUndone, "{} cannot be replayed{}", job.order.name,
-                              job.failures));
+  job.attempt->replay(then(job, &ArchiveRestorer::rehearse));
+}
+
+void ArchiveRestorer::rehearse(Job& job) {
+  if (is_overtaken(job)) return end(job, was_overtaken(job.order.name));
+  parts_.deployer.rehearse(
+      {.spec = job.attempt->successor(), .by = job.order.by, .replaces = job.original},
+      then(job, &ArchiveRestorer::commit));
+}
+
+void ArchiveRestorer::commit(Job& job) {
+  const ArchiveRestore& order = job.order;
+  job.record = {job.attempt->succession(), job.attempt->generation(), order.until, order.force,
+                order.by};
+  if (job.original) {
+    job.record->original = *job.original;
+    job.record->fence = parts_.state.find(*job.original)->assignment().epoch;
   }
-  const ArchiverAddress archiver = job.replayers.back();
-  job.replayers.pop_back();
-  job.poll = ArchiverPoll::ask(
-      context_.loop, context_.network, {archiver}, job.replay, kReplayPatience,
-      [this, &job, archiver](const auto& answers) {
-        const std::string failure = answers.empty() ? "no answer" : answers[0].second.failure;
-        if (failure.empty()) {
-          job.replayed = {archiver, answers[0].second.spec, job.replay.at_least};
-          return job.decide_removal ? std::exchange(job.decide_removal, nullptr)({}) : deploy(job);
-        }
-        context_.log(fmt::format("{} cannot replay {}: {}", archiver.id, job.order.name, failure));
-        job.failures += fmt::format(". {}: {}", archiver.id, failure);
-        replay(job);
+  if (!std::exchange(job.is_committed, true)) job.failures = 0;
+  parts_.chain.append({{cluster::keys::kRestores + order.name, print_record(*job.record)}});
+  parts_.chain.when_committed(then(job, &ArchiveRestorer::seal));
+}
+
+void ArchiveRestorer::seal(Job& job) { job.attempt->seal(then(job, &ArchiveRestorer::deploy)); }
+
+void ArchiveRestorer::deploy(Job& job) {
+  parts_.deployer.start(
+      {.spec = job.attempt->successor(), .by = job.order.by, .replaces = job.original},
+      [go_on = then(job, &ArchiveRestorer::await_successor)](const Outcome<GuestId>& listed) {
+        go_on(listed.map([](GuestId) {}));
       });
 }
 
-void ArchiveRestorer::deploy(Job& job) {
-  TERCET_CHECK(job.replayed && !job.decide_removal);
-  const GuestSpec& spec = job.replayed->spec;
-  Deployment deployment{.spec = spec, .by = job.order.by};
-  ArchiveSettings& settings = deployment.spec.archive.value;
-  settings.succession = job.replay.succession;
-  settings.generation = job.generation;
-  settings.set = job.set;
-  settings.origin_source = job.replayed->source;
-  settings.restored_as =
-      job.order.until || !job.has_quorum ? RestoredAs::kFork : RestoredAs::kContinuation;
-  if (settings.restored_as == RestoredAs::kFork && !spec.allowed_calls.empty()) {
-    settings.hold = Hold::kReview;
-    settings.sent_in_review.clear();
+void ArchiveRestorer::await_successor(Job& job) {
+  const GuestId successor = find_successor(job)->id();
+  job.attempt.reset();
+  job.original.reset();
+  job.next_attempt = context_.loop.now() + kLostSourcePatience;
+  // So a stop of the successor ends the restore, even if it replaced no guest.
+  job.record->original = successor;
+  job.record->fence = {};
+  parts_.chain.append({{cluster::keys::kRestores + job.order.name, print_record(*job.record)}});
+  if (job.done) answer_when_serving(job, successor);
+}
+
+void ArchiveRestorer::answer_when_serving(Job& job, GuestId successor) {
+  const auto answer = [this, &job](const Outcome<GuestStatus>& status) {
+    status ? end(job, status) : std::exchange(job.done, nullptr)(status);
+  };
+  parts_.waiters.add(successor, {}, job.lifetime.guard(answer), timings::kStartUpPatience);
+}
+
+// Its ends.
+
+// The successor has started after all, or the record is from an old copy of etcd. To go on would
+// fence a guest that serves, and with --until take back what it has done.
+bool ArchiveRestorer::is_overtaken(const Job& job) {
+  return job.is_committed && job.attempt->last_started() >= job.record->generation;
+}
+
+void ArchiveRestorer::fail(Job& job, const Refusal& why) {
+  if (!job.record) return end(job, tl::unexpected(why));
+  const std::string name = job.order.name;
+  context_.log(fmt::format("{}: its restore has failed for now: {}", name, why.message));
+  const bool was_committed = std::exchange(job.is_committed, true);
+  const bool is_caller_told = !was_committed || job.failures == kFailuresBorne;
+  // With no guest listed there is none to stop, so nothing else would end it.
+  if (was_committed && is_caller_told && !job.original) return end(job, tl::unexpected(why));
+
+  job.lifetime.renew();
+  job.attempt.reset();
+  job.order = order_in(name, *job.record);
+  job.next_attempt = context_.loop.now() + 1s * (1 << job.failures);
+  job.failures = std::min(job.failures + 1, kFailuresBorne);
+  const Guest* successor = find_successor(job);
+  if (successor) parts_.stopper.release(successor->id());  // No seal has fenced that one.
+  if (!job.done) return;
+  if (!is_caller_told) {
+    if (successor) answer_when_serving(job, successor->id());
+    return;
   }
-
-  const auto done =
-      job.lifetime.guard(std::bind_front(&ArchiveRestorer::finish, this, std::ref(job)));
-  commands_.deploy(std::move(deployment), done);
+  std::exchange(job.done, nullptr)(
+      was_committed ? refuse(Refusal::Kind::kUnavailable,
+                             "{}. The restore has begun, so {} does not serve meanwhile. It is "
+                             "tried again until it succeeds, or the guest is stopped",
+                             why.message, name)
+                    : tl::unexpected(why));
 }
 
-void ArchiveRestorer::finish(Job& job, Outcome<GuestStatus> outcome) {
-  const Done<GuestStatus> done = std::move(job.done);
-  const Done<> decide_removal = std::move(job.decide_removal);
-  jobs_.erase(std::string(job.order.name));
-  if (decide_removal) decide_removal(tl::unexpected(outcome.error()));
-  done(std::move(outcome));
+void ArchiveRestorer::end(Job& job, const Outcome<GuestStatus>& outcome) {
+  const Guest* successor = find_successor(job);
+  const auto ended = jobs_.extract(job.order.name);
+  job.lifetime.renew();
+  if (job.record) parts_.chain.append({{cluster::keys::kRestores + ended.key(), std::nullopt}});
+  parts_.stopper.release(job.original.value_or(job.record ? job.record->original : GuestId{}));
+  if (!job.done) return;
+  if (outcome || !successor) return job.done(outcome);
+  parts_.waiters.add(successor->id(), {}, std::move(job.done), timings::kStartUpPatience);
 }
 
-void ArchiveRestorer::cancel_all(const Refusal& why) {
-  // The next leader gives a fenced original its gateway back.
-  for (auto& [name, job] : jobs_) job.decide_removal = nullptr;
-  while (!jobs_.empty()) finish(jobs_.begin()->second, tl::unexpected(why));
+// The next leader gives a held original its gateway back, unless it finds the record.
+void ArchiveRestorer::fail_all(const Refusal& why) {
+  for (const auto& [name, job] : std::exchange(jobs_, {})) {
+    if (job.done) job.done(tl::unexpected(why));
+  }
 }
 
 }  // namespace tercet::controller

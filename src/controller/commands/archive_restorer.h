@@ -1,77 +1,85 @@
-// `tercet restore --from-archive`. A continuation is chosen as a new gateway chooses a log:
+// `tercet restore --from-archive`. A seal halts the original for good, and a deletion takes its
+// hosts' copies. So whatever may refuse comes before either:
 //
-//   1. Ask every archiver what it has under the name.
-//   2. Have a quorum of that set seal the succession with a higher generation. Each call that left
-//      was confirmed by a quorum, so one of these has it, and no further call can leave.
-//   3. Have one with the longest log replay it, and keep the state for the hosts.
-//   4. Deploy that state under the new generation.
+//   prepare  1. Choose the succession.
+//            2. If this cluster lists the original, have the Stopper hold it: fenced, and archived
+//               to its end. A seal stops calls, but a gateway that has not heard can still reply.
+//            3. Replay it.
+//            4. Rehearse the deployment of that state, in the room that the original lends.
+//   commit   5. Write a RestoreRecord.
+//            6. Seal.
+//            7. Delete the original and list the successor, in one transaction.
+//            8. Delete the record, once the successor's hosts have its state.
 //
-// A seal stops calls, but a gateway that has not heard of it can still reply. So an original that
-// this cluster lists is first stopped as any guest is. Its replay is done between the Stopper's
-// fence and its deletion, so that it serves on if that fails. Step 3 is then needed only if the
-// seal finds a longer log.
-//
-// Any step may be repeated by anybody, since a later generation fences an earlier one and goes on
-// from all that it did. An archiver that has yet to catch up after losing its disk is no witness.
+// A failure before step 5 changes nothing, and the original serves on. After it the restore is
+// tried again from step 1, by whichever controller leads, and the original stays held. So it is if
+// the successor's hosts lose the archiver that has its state. A later generation fences an earlier
+// one and goes on from all that it did, so any step may be repeated.
 
 #pragma once
 
-#include "controller/commands/command_handler.h"
-#include "controller/state/archiver_sets.h"
+#include "controller/commands/deployer.h"
+#include "controller/commands/serving_waiters.h"
+#include "controller/commands/succession_replay.h"
 
 namespace tercet::controller {
 
 class ArchiveRestorer {
  public:
-  ArchiveRestorer(const cluster::Context& context, const ArchiverSets& archivers,
-                  const ClusterState& state, CommandHandler& commands)
-      : context_(context), archivers_(archivers), state_(state), commands_(commands) {}
+  struct Parts {
+    const cluster::Mirror& mirror;
+    CommitChain& chain;
+    const ClusterState& state;
+    const ArchiverSets& archivers;
+    const KeptSpecs& kept;
+    Stopper& stopper;
+    Deployer& deployer;
+    ServingWaiters& waiters;
+  };
+
+  // Takes up the restores that earlier leaders have recorded.
+  ArchiveRestorer(const cluster::Context& context, const Parts& parts);
 
   // Done once the guest serves.
   void start(ArchiveRestore order, Done<GuestStatus> done);
-  void cancel_all(const Refusal& why);
+  void tick();
+  // For the end of the term.
+  void fail_all(const Refusal& why);
 
  private:
-  struct Replayed {
-    ArchiverAddress source;
-    GuestSpec spec;
-    archive::ReplayPoint at_least;
-  };
-
   struct Job {
     ArchiveRestore order;
-    Done<GuestStatus> done;
-    std::string set;
-    size_t set_size = 0;
-    std::vector<ArchiverAddress> members;  // Of the set. Those that are silent are left out.
-    bool has_quorum = false;               // Of witnesses. Otherwise it was forced.
-    uint64_t generation = 0;
-    archive::AskReplay replay;
-    std::vector<ArchiverAddress> replayers;  // Yet to be tried, the best last.
-    std::string failures;
-    std::unique_ptr<archive::ArchiverPoll> poll;
-    Done<> decide_removal;  // While the original is fenced.
-    std::optional<Replayed> replayed;
-    Lifetime lifetime;
+    Done<GuestStatus> done;  // Null if nobody waits.
+    std::optional<cluster::RestoreRecord> record;
+    bool is_committed = false;                  // Otherwise any record is of an earlier order.
+    std::unique_ptr<SuccessionReplay> attempt;  // From step 1 to step 7.
+    std::optional<GuestId> original;            // That the attempt replaces.
+    unsigned failures = 0;                      // Since it was committed.
+    RealTime next_attempt;
+    Lifetime lifetime;  // Of the attempt.
   };
-  using Witnesses = std::vector<std::pair<ArchiverAddress, archive::ReplayPoint>>;
-  using Summaries = archive::ArchiverPoll::Answers<archive::AskSeal>;
+  using Step = void (ArchiveRestorer::*)(Job&);
 
   Outcome<> check(const ArchiveRestore& order) const;
-  void choose_succession(Job& job, const archive::ArchiverPoll::Answers<archive::AskSuccessions>&);
-  Outcome<> check_witnesses(const Job& job, size_t count) const;
-  void stop_original(Job& job);
-  void replay_original(Job& job);
-  void seal(Job& job);
-  void choose_replayers(Job& job, const Summaries& summaries);
+  const Guest* find_successor(const Job& job) const;
+  void carry_on(Job& job);
+  // Takes that step after a success.
+  Done<> then(Job& job, Step step);
+  void begin(Job& job);
+  void hold_original(Job& job);
   void replay(Job& job);
+  void rehearse(Job& job);
+  void commit(Job& job);
+  void seal(Job& job);
   void deploy(Job& job);
-  void finish(Job& job, Outcome<GuestStatus> outcome);
+  void await_successor(Job& job);
+  void answer_when_serving(Job& job, GuestId successor);
+  static bool is_overtaken(const Job& job);
+  void fail(Job& job, const Refusal& why);
+  void end(Job& job, const Outcome<GuestStatus>& outcome);
 
   const cluster::Context& context_;
-  const ArchiverSets& archivers_;
-  const ClusterState& state_;
-  CommandHandler& commands_;
+  const Parts parts_;
   std::map<std::string, Job> jobs_;  // By name.
 };
 

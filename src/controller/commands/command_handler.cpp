@@ -34,8 +34,7 @@ void CommandHandler::deploy(Deployment deployment, Done<GuestStatus> done) {
 }
 
 void CommandHandler::stop(const std::string& name, const std::optional<std::string>& tenant,
-                          Done<> done, const Actor& by, bool is_forced,
-                          Stopper::BeforeRemoval before_removal) {
+                          Done<> done, const Actor& by, bool is_forced) {
   const Guest* guest = parts_.state.find(name);
   if (parts_.deployer.cancel(name, tenant) && !guest) return done({});
   if (const auto found = parts_.state.quarantined().find(name);
@@ -50,7 +49,7 @@ void CommandHandler::stop(const std::string& name, const std::optional<std::stri
   if (!guest || (tenant && *tenant != guest->tenant())) {
     return done(no_such_guest(name));
   }
-  parts_.stopper.start(*guest, std::move(done), by, is_forced, std::move(before_removal));
+  parts_.stopper.start(*guest, std::move(done), by, is_forced);
 }
 
 void CommandHandler::move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,

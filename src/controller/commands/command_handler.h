@@ -40,8 +40,7 @@ class CommandHandler {
 
   void deploy(Deployment deployment, Done<GuestStatus> done);
   void stop(const std::string& name, const std::optional<std::string>& tenant, Done<> done,
-            const Actor& by, bool is_forced = false,
-            Stopper::BeforeRemoval before_removal = nullptr);
+            const Actor& by, bool is_forced = false);
   void move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,
             const Actor& by);
   void force_recovery(const std::string& name, Done<> done, const Actor& by);

@@ -94,11 +94,12 @@ std::optional<std::vector<placement::Place>> seats_to_go_back_to(
 }  // namespace
 
 Deployer::Deployer(const cluster::Context& context, const FailureDetector& detector,
-                   ClusterState& state, ModuleStore& modules, const Tenancy& tenancy,
-                   const Health& health, Defragmenter& defragmenter, StandbyKeeper& standbys,
-                   ActionLog& actions)
+                   CommitChain& chain, ClusterState& state, ModuleStore& modules,
+                   const Tenancy& tenancy, const Health& health, Defragmenter& defragmenter,
+                   StandbyKeeper& standbys, ActionLog& actions)
     : context_(context),
       detector_(detector),
+      chain_(chain),
       state_(state),
       modules_(modules),
       tenancy_(tenancy),
@@ -108,7 +109,9 @@ Deployer::Deployer(const cluster::Context& context, const FailureDetector& detec
       actions_(actions) {}
 
 // A guest that failed to start and holds no input has nothing to lose. It was kept for its log.
-const Guest* Deployer::find_replaced(const GuestSpec& spec) const {
+const Guest* Deployer::find_replaced(const Deployment& deployment) const {
+  if (deployment.replaces) return state_.find(*deployment.replaces);
+  const GuestSpec& spec = deployment.spec;
   const Guest* guest = state_.find(spec.name);
   const bool is_spent = has_failed_to_start(guest, spec.tenant) && !may_hold_inputs(*guest) &&
                         !guest->record.spec.protect && !guest->record.spec.upgrade;
@@ -132,8 +135,21 @@ bool Deployer::is_taken(const std::string& host_name, const Guest* replaced) con
          std::ranges::any_of(state_.gateways(), of_gateway);
 }
 
-Outcome<> Deployer::check(const Deployment& deployment) const {
+Outcome<> Deployer::check(Deployment& deployment) const {
   const GuestSpec& spec = deployment.spec;
+  if (tenancy_.rebuilder.is_under_way()) {
+    return refuse(Kind::kNotYet,
+                  "the cluster is being rebuilt: try again once `tercet rebuild` has ended");
+  }
+  if (spec.archive.value.holds_replies && !tenancy_.archivers.can_archive(spec)) {
+    return refuse(
+        Kind::kInvalid,
+        "--archive all needs archivers, and this cluster has none for it: give --archive calls");
+  }
+  if (!deployment.by.tenant.empty()) {
+    const Guest* replaced = deployment.replaces ? find_replaced(deployment) : nullptr;
+    TERCET_TRY(tenancy_.house_check(deployment.spec, replaced ? &replaced->record.spec : nullptr));
+  }
   if (const Result<> valid = check_spec(spec); !valid) {
     return refuse(Kind::kInvalid, "{}", valid.error().message);
   }
@@ -143,7 +159,7 @@ Outcome<> Deployer::check(const Deployment& deployment) const {
   }
   if (pending_.contains(spec.name)) return name_is_taken(spec.name);
   TERCET_TRY(check_tenancy(deployment));
-  if (!spec.host_name.empty() && is_taken(spec.host_name, find_replaced(spec))) {
+  if (!spec.host_name.empty() && is_taken(spec.host_name, find_replaced(deployment))) {
     return refuse(Kind::kConflict, "a guest or a gateway has the host name {}: choose another",
                   spec.host_name);
   }
@@ -164,7 +180,8 @@ Outcome<> Deployer::check(const Deployment& deployment) const {
 Outcome<SlipShares::Inheritance> Deployer::check_tenancy(const Deployment& deployment) const {
   const GuestSpec& spec = deployment.spec;
   if (state_.quarantined().contains(spec.name)) return name_is_taken(spec.name);
-  const Guest* replaced = find_replaced(spec);
+  const Guest* replaced = find_replaced(deployment);
+  if (deployment.replaces && !replaced) return was_stopped_meanwhile(spec.name);
   if (const Guest* namesake = state_.find(spec.name); namesake != replaced) {
     if (!has_failed_to_start(namesake, spec.tenant) || !may_hold_inputs(*namesake))
       return name_is_taken(spec.name);
@@ -188,6 +205,17 @@ Outcome<SlipShares::Inheritance> Deployer::check_tenancy(const Deployment& deplo
 }
 
 void Deployer::start(Deployment deployment, Done<GuestId> done) {
+  begin(std::move(deployment), std::move(done), /*is_rehearsal=*/false);
+}
+
+void Deployer::rehearse(Deployment deployment, Done<> done) {
+  const auto answer = [done = std::move(done)](const Outcome<GuestId>& outcome) {
+    done(outcome.map([](GuestId) {}));
+  };
+  begin(std::move(deployment), answer, /*is_rehearsal=*/true);
+}
+
+void Deployer::begin(Deployment deployment, Done<GuestId> done, bool is_rehearsal) {
   if (const Outcome<> checked = check(deployment); !checked) {
     return done(tl::unexpected(checked.error()));
   }
@@ -196,6 +224,7 @@ void Deployer::start(Deployment deployment, Done<GuestId> done) {
   Pending& pending = pending_[name];
   pending.deployment = std::move(deployment);
   pending.done = std::move(done);
+  pending.is_rehearsal = is_rehearsal;
   pending.module_size = wasm.size();
   pending.lot = checksum(context_.loop.random_bytes(8));
 
@@ -355,7 +384,7 @@ StandbyKeeper::Room Deployer::take_room_of_uncounted_standbys(
 
 // A guest that is replaced lends its room to the search, and is deleted only if that succeeds.
 void Deployer::place(const std::string& name) {
-  const Guest* replaced = find_replaced(pending_.at(name).deployment.spec);
+  const Guest* replaced = find_replaced(pending_.at(name).deployment);
   if (!replaced) return seat(name);
   const GuestId id = replaced->id();
   placement::Fleet& fleet = state_.fleet();
@@ -467,14 +496,24 @@ void Deployer::seat(const std::string& name) {
   if (!spec.origin.empty())
     note_text_of_token(spec, deployment.caller_token, assignment.known_tokens);
   cluster::set_env_key(spec, modules_.are_on_hosts() ? pending.env_key : Bytes());
-  if (const Guest* replaced = state_.find(name)) tenancy_.stopper.remove(*replaced);
-  const Guest& guest = state_.add(std::move(spec), std::move(assignment), deployment.gateway,
-                                  !deployment.on.empty());
-  actions_.note(deployment.by, {deployment.spec.origin.empty() ? "deploy" : "restore", name,
-                                guest.tenant(), "module " + deployment.spec.module});
-  tenancy_.shares.take(guest);
-  tenancy_.names.release(name);
-  finish(name, guest.id());
+  finish(name, pending.is_rehearsal ? GuestId{}
+                                    : list(deployment, std::move(spec), std::move(assignment)));
+}
+
+// In one transaction, so that no leader finds the replaced guest gone and this one missing.
+GuestId Deployer::list(const Deployment& deployment, GuestSpec spec, Assignment assignment) {
+  const std::string& name = deployment.spec.name;
+  chain_.together([&] {
+    if (const Guest* replaced = state_.find(name)) tenancy_.stopper.remove(*replaced);
+    if (deployment.replaces) actions_.note(deployment.by, {"stop", name, spec.tenant});
+    const Guest& guest = state_.add(std::move(spec), std::move(assignment), deployment.gateway,
+                                    !deployment.on.empty());
+    actions_.note(deployment.by, {deployment.spec.origin.empty() ? "deploy" : "restore", name,
+                                  guest.tenant(), "module " + deployment.spec.module});
+    tenancy_.shares.take(guest);
+    tenancy_.names.release(name);
+  });
+  return state_.find(name)->id();
 }
 
 void Deployer::finish(const std::string& name, Outcome<GuestId> outcome) {

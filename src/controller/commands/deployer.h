@@ -1,5 +1,5 @@
 // A deployment's way to the cluster's state: check it, store its module, and find it hosts and a
-// gateway.
+// gateway. Every start of a guest comes this way, however it was asked for.
 #pragma once
 
 #include <map>
@@ -16,6 +16,7 @@
 #include "controller/reconcile/defragmenter.h"
 #include "controller/reconcile/standby_keeper.h"
 #include "controller/recovery/kept_specs.h"
+#include "controller/recovery/rebuilder.h"
 #include "controller/state/action_log.h"
 #include "controller/state/failure_detector.h"
 #include "controller/state/held_names.h"
@@ -34,14 +35,19 @@ class Deployer {
     const KeptSpecs& kept;
     FormatRaiser& formats;
     Stopper& stopper;
+    const ArchiverSets& archivers;
+    const Rebuilder& rebuilder;
+    const HouseCheck& house_check;
   };
 
-  Deployer(const cluster::Context& context, const FailureDetector& detector, ClusterState& state,
-           ModuleStore& modules, const Tenancy& tenancy, const Health& health,
+  Deployer(const cluster::Context& context, const FailureDetector& detector, CommitChain& chain,
+           ClusterState& state, ModuleStore& modules, const Tenancy& tenancy, const Health& health,
            Defragmenter& defragmenter, StandbyKeeper& standbys, ActionLog& actions);
 
   // Done once the guest is in the cluster's state.
   void start(Deployment deployment, Done<GuestId> done);
+  // Goes as far as start() does before it changes any guest, and so refuses what that would.
+  void rehearse(Deployment deployment, Done<> done);
   // False if no such guest, of that tenant if one is given, is on its way.
   bool cancel(const std::string& name, const std::optional<std::string>& tenant);
   void cancel_all(const Refusal& why);
@@ -51,6 +57,7 @@ class Deployer {
   struct Pending {
     Deployment deployment;  // Without its module.
     Done<GuestId> done;
+    bool is_rehearsal = false;
     size_t module_size = 0;
     std::optional<RealTime> deadline;  // Set once the ModuleStore has the module.
     uint64_t lot = 0;  // Drawn once, so that it gets the seats to which its module was delivered.
@@ -61,9 +68,11 @@ class Deployer {
   };
 
   // The guest of that name, if the deployment is to take its place.
-  const Guest* find_replaced(const GuestSpec& spec) const;
+  const Guest* find_replaced(const Deployment& deployment) const;
   bool is_taken(const std::string& host_name, const Guest* replaced) const;
-  Outcome<> check(const Deployment& deployment) const;
+  void begin(Deployment deployment, Done<GuestId> done, bool is_rehearsal);
+  // The operator's rules may narrow its settings.
+  Outcome<> check(Deployment& deployment) const;
   // What the guest would inherit, if its tenant may have it.
   Outcome<SlipShares::Inheritance> check_tenancy(const Deployment& deployment) const;
   // Sets `hash`, which is a part of `pending`.
@@ -71,6 +80,7 @@ class Deployer {
   void deliver(Pending& pending, std::vector<HostId> seats);
   void place(const std::string& name);
   void seat(const std::string& name);
+  GuestId list(const Deployment& deployment, GuestSpec spec, Assignment assignment);
   Outcome<std::vector<placement::Place>> find_seats(const Deployment& deployment,
                                                     const std::vector<HostId>& last_hosts);
   bool takes_room_for_replacements(placement::Demand demand,
@@ -87,6 +97,7 @@ class Deployer {
 
   const cluster::Context& context_;
   const FailureDetector& detector_;
+  CommitChain& chain_;
   ClusterState& state_;
   ModuleStore& modules_;
   const Tenancy tenancy_;

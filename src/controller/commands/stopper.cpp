@@ -36,16 +36,38 @@ tl::unexpected<Refusal> archive_may_be_behind(const std::string& name) {
 
 }  // namespace
 
-void Stopper::start(const Guest& guest, Done<> done, const Actor& by, bool is_forced,
-                    BeforeRemoval before_removal) {
+void Stopper::start(const Guest& guest, Done<> done, const Actor& by, bool is_forced) {
+  begin(guest, {.done = std::move(done), .by = by, .is_forced = is_forced});
+}
+
+void Stopper::hold(const Guest& guest, Done<> done, bool is_forced) {
+  begin(guest, {.done = std::move(done), .is_forced = is_forced, .only_holds = true});
+}
+
+void Stopper::hold_again(const Guest& guest, bool was_forced) {
+  parts_.state.keep_fenced(guest.id());
+  held_[guest.id()] = was_forced;
+}
+
+void Stopper::release(GuestId id) {
+  if (held_.erase(id) > 0) hand_back(id);
+}
+
+void Stopper::begin(const Guest& guest, Order order) {
+  const bool is_forced = order.is_forced;
+  if (const auto held = held_.find(guest.id()); held != held_.end()) {
+    if (held->second && !is_forced) return order.done(archive_is_behind(guest.name()));
+    return order.only_holds ? order.done({}) : finish(guest, std::move(order.done), order.by);
+  }
   if (is_forced && catching_up_.contains(guest.id()))
     catching_up_.extract(guest.id()).mapped().done(is_being_stopped(guest.name()));
   if (guest.is_being_stopped || catching_up_.contains(guest.id()))
-    return done(is_being_stopped(guest.name()));
+    return order.done(is_being_stopped(guest.name()));
   // No gateway takes an input before etcd says that the guest has started.
-  if (guest.assignment().fresh) return finish(guest, std::move(done), by);
-  Order order{std::move(done), by, !is_forced && ArchiveWait::is_needed(guest, parts_.archivers),
-              std::move(before_removal), ArchiveWait::gateway_saves(guest)};
+  if (guest.assignment().fresh && !order.only_holds)
+    return finish(guest, std::move(order.done), order.by);
+  order.awaits_archive = !is_forced && ArchiveWait::is_needed(guest, parts_.archivers);
+  order.had_log = ArchiveWait::gateway_saves(guest);
   // A large ledger serves on while its archivers reread it.
   const bool may_take_long =
       most_cold_pages_of(guest.record.spec) > 0 || ArchiveWait::seems_behind(guest);
@@ -95,6 +117,7 @@ void Stopper::fence(const Guest& guest, Order order) {
 }
 
 void Stopper::remove(const Guest& guest) {
+  held_.erase(guest.id());
   parts_.shares.give_back(guest);
   parts_.names.hold(guest.name(), guest.tenant());
   parts_.state.remove(guest.id());
@@ -104,7 +127,7 @@ void Stopper::tick() {
   for (auto next = stops_.begin(); next != stops_.end();) {
     const auto at = next++;
     const Guest& guest = *parts_.state.find(at->first);
-    if (!at->second.fence || at->second.order.archive || at->second.awaits_decision) continue;
+    if (!at->second.fence || at->second.order.archive) continue;
     note_seats(guest, at->second);
     if (is_fenced(guest, at->second)) {
       on_fenced(guest, at->second);
@@ -131,16 +154,10 @@ void Stopper::on_fenced(const Guest& guest, Stop& stop) {
 }
 
 void Stopper::on_archived(GuestId id) {
-  Stop& stop = stops_.at(id);
-  const auto decide = [this, id, epoch = stop.epoch](const Outcome<>& decision) {
-    if (!stops_.contains(id) || stops_.at(id).epoch != epoch) return;  // It has been withdrawn.
-    if (!decision) return withdraw(id, decision.error());
-    Order order = std::move(stops_.extract(id).mapped().order);
-    finish(*parts_.state.find(id), std::move(order.done), order.by);
-  };
-  stop.awaits_decision = true;
-  const BeforeRemoval ask = std::exchange(stop.order.before_removal, nullptr);
-  ask ? ask(lifetime_.guard(decide)) : decide({});
+  Order order = std::move(stops_.extract(id).mapped().order);
+  if (!order.only_holds) return finish(*parts_.state.find(id), std::move(order.done), order.by);
+  held_[id] = order.is_forced;
+  order.done({});
 }
 
 // A link that has closed proves nothing: either end closes one that has long been silent.
@@ -216,9 +233,13 @@ void Stopper::finish(const Guest& guest, Done<> done, const Actor& by) {
 
 Stopper::Order Stopper::lift_fence(GuestId id) {
   Order order = std::move(stops_.extract(id).mapped().order);
+  hand_back(id);
+  return order;
+}
+
+void Stopper::hand_back(GuestId id) {
   parts_.state.lift_fence(id);
   parts_.gateways.hand_back(*parts_.state.find(id));
-  return order;
 }
 
 void Stopper::withdraw(GuestId id, const Refusal& why) { lift_fence(id).done(tl::unexpected(why)); }

@@ -40,19 +40,21 @@ class Stopper {
     const ArchiverSets& archivers;
   };
 
-  // Called when the guest is fenced and archived. It is then deleted if `decide` is given no
-  // refusal, and otherwise serves on. It is skipped for a guest that has not started.
-  using BeforeRemoval = std::function<void(Done<> decide)>;
-
   Stopper(const cluster::Context& context, const Parts& parts) : context_(context), parts_(parts) {}
 
   // Done once etcd no longer lists the guest. If it `is_forced`, it does not wait for the archive.
-  void start(const Guest& guest, Done<> done, const Actor& by, bool is_forced,
-             BeforeRemoval before_removal);
-  // With no fence, so only for a guest that can confirm nothing.
+  void start(const Guest& guest, Done<> done, const Actor& by, bool is_forced);
+  // The same, but it ends before the deletion. The guest then stays fenced until it is released,
+  // removed or stopped.
+  void hold(const Guest& guest, Done<> done, bool is_forced);
+  // For a guest that an earlier leader held, and that has had no gateway since.
+  void hold_again(const Guest& guest, bool was_forced);
+  // Gives the guest its gateway back, if it is held.
+  void release(GuestId id);
+  // With no fence, so only for a guest that is held or can confirm nothing.
   void remove(const Guest& guest);
   void tick();
-  // Gives each guest its gateway back.
+  // Gives each guest its gateway back, unless it is held.
   void withdraw_all(const Refusal& why);
   // For the end of the term.
   void fail_all(const Refusal& why);
@@ -61,8 +63,9 @@ class Stopper {
   struct Order {
     Done<> done;
     Actor by;
+    bool is_forced = false;
+    bool only_holds = false;
     bool awaits_archive = false;
-    BeforeRemoval before_removal;
     bool had_log = false;  // See ArchiveWait.
     unsigned fences = 0;
     std::unique_ptr<ArchiveWait> archive;
@@ -78,14 +81,15 @@ class Stopper {
     std::optional<RealTime> seats_refuse_at;  // Once enough of them have heard.
     // A node may still give a revision of an etcd that has been replaced by an older copy.
     std::map<std::pair<Role, std::string>, Store::Revision> followed_before;
-    bool awaits_decision = false;
   };
 
+  void begin(const Guest& guest, Order order);
   void fence(const Guest& guest, Order order);
   void on_fenced(const Guest& guest, Stop& stop);
   void on_archived(GuestId id);
   void let_archive_catch_up(GuestId id, Order order);
   Order lift_fence(GuestId id);
+  void hand_back(GuestId id);
   // Those of `ids` that are registered, and have not followed etcd past the fence.
   std::vector<std::string> unheard(Role role, std::vector<std::string> ids, const Stop& stop) const;
   std::vector<std::string> unheard_gateways(const Guest& guest, const Stop& stop) const;
@@ -100,6 +104,7 @@ class Stopper {
   const Parts parts_;
   std::map<GuestId, Stop> stops_;
   std::map<GuestId, Order> catching_up_;  // These are not fenced.
+  std::map<GuestId, bool> held_;          // With whether that was forced.
   Lifetime lifetime_;
 };
 

@@ -42,8 +42,8 @@ Controller::Controller(Context context, ControllerRecord self, std::shared_ptr<D
       election_(context_, mirror_, self_,
                 [this](PulseRecord pulse, Store::Revision term, const std::string& reason) {
                   context_.log("elected leader: " + reason);
-                  leader_ =
-                      std::make_unique<Leader>(context_, mirror_, detector_, memory_, pulse, term);
+                  leader_ = std::make_unique<Leader>(context_, mirror_, detector_, memory_,
+                                                     house_check_, pulse, term);
                   pulse_seen_at_ = context_.loop.now();
                 }),
       timer_(context_.loop.make_timer([this] { tick(); })) {}
@@ -234,17 +234,7 @@ std::vector<std::string> Controller::revoked() const {
 }
 
 void Controller::deploy(Deployment deployment, Done<GuestStatus> done) {
-  if (!takes_command(done)) return;
-  if (leader_->rebuilder().is_under_way()) {
-    return done(refuse(Refusal::Kind::kNotYet,
-                       "the cluster is being rebuilt: try again once `tercet rebuild` has ended"));
-  }
-  if (deployment.spec.archive.value.holds_replies &&
-      !leader_->archivers().can_archive(deployment.spec))
-    return done(refuse(
-        Refusal::Kind::kInvalid,
-        "--archive all needs archivers, and this cluster has none for it: give --archive calls"));
-  leader_->commands().deploy(std::move(deployment), std::move(done));
+  if (takes_command(done)) leader_->commands().deploy(std::move(deployment), std::move(done));
 }
 
 void Controller::restore_from_archive(ArchiveRestore order, Done<GuestStatus> done) {

@@ -35,6 +35,8 @@ class Controller {
                                                   const Advertise& advertise = std::identity());
   ~Controller();
 
+  void set_house_check(HouseCheck check) { house_check_ = std::move(check); }
+
   // False, too, while it cannot tell whether it was replaced during a pause of its own.
   bool leads() const;
   // As last heard from etcd. Empty if that names this controller, and it does not lead.
@@ -132,6 +134,7 @@ class Controller {
   FailureDetector detector_;
   cluster::Mirror mirror_;
   LineageMemory memory_;
+  HouseCheck house_check_ = [](GuestSpec&, const GuestSpec*) { return Outcome<>(); };
   bool is_fit_ = true;
   RealTime pulse_seen_at_;
   std::map<std::string, std::string> tenants_;           // By the hash of their token.

@@ -10,7 +10,8 @@ namespace tercet::controller {
 using namespace cluster;
 
 Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& detector,
-               const LineageMemory& memory, PulseRecord pulse, Store::Revision term)
+               const LineageMemory& memory, const HouseCheck& house_check, PulseRecord pulse,
+               Store::Revision term)
     : context_(context),
       mirror_(mirror),
       detector_(detector),
@@ -40,9 +41,10 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       env_keys_(context, {detector, state_, modules_.courier()}),
       deadlines_(context, mirror, chain_, state_),
       kept_specs_(context, mirror, detector, state_, modules_),
-      deployer_(context, detector, state_, modules_,
-                {quotas_, names_, shares_, deadlines_, kept_specs_, formats_, stopper_}, health_,
-                defragmenter_, standbys_, actions_),
+      deployer_(context, detector, chain_, state_, modules_,
+                {quotas_, names_, shares_, deadlines_, kept_specs_, formats_, stopper_, archivers_,
+                 rebuilder_, house_check},
+                health_, defragmenter_, standbys_, actions_),
       kept_(context, mirror, state_, memory),
       rebuilder_(context, {mirror, detector, chain_, state_, health_, modules_, actions_, memory}),
       sweeper_(context, mirror),
@@ -94,9 +96,8 @@ bool Leader::is_out_of_touch() const {
 }
 
 void Leader::end() {
-  archive_restorer_.cancel_all(
-      {Refusal::Kind::kUnavailable,
-       "the leader changed meanwhile: see `tercet status` for the outcome"});
+  archive_restorer_.fail_all({Refusal::Kind::kUnavailable,
+                              "the leader changed meanwhile: see `tercet status` for the outcome"});
   site_restorer_.cancel({Refusal::Kind::kNotLeader, "the leader has changed: try again"});
   deployer_.cancel_all({Refusal::Kind::kNotLeader, "the leader has changed: try again"});
   stopper_.fail_all({Refusal::Kind::kNotLeader, "the leader has changed: try again"});
@@ -156,6 +157,7 @@ void Leader::tick() {
     deadlines_.tick();
     sweeper_.tick();
     archivers_.tick();
+    archive_restorer_.tick();
   } else if (chain_.stuck()) {
     deployer_.cancel_all(check_writable().error());
     stopper_.withdraw_all(check_writable().error());

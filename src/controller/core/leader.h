@@ -28,7 +28,8 @@ class Leader {
  public:
   // The election wrote `pulse` at revision `term`.
   Leader(const cluster::Context& context, const cluster::Mirror& mirror, FailureDetector& detector,
-         const LineageMemory& memory, cluster::PulseRecord pulse, Store::Revision term);
+         const LineageMemory& memory, const HouseCheck& house_check, cluster::PulseRecord pulse,
+         Store::Revision term);
   ~Leader();
 
   Store::Revision term() const { return term_; }
@@ -115,7 +116,8 @@ class Leader {
   ServingWaiters waiters_;
   Upgrader upgrader_;
   CommandHandler commands_;
-  ArchiveRestorer archive_restorer_{context_, archivers_, state_, commands_};
+  ArchiveRestorer archive_restorer_{
+      context_, {mirror_, chain_, state_, archivers_, kept_specs_, stopper_, deployer_, waiters_}};
   SiteRestorer site_restorer_{context_, {mirror_, chain_, state_, archivers_, quotas_}};
 };
 

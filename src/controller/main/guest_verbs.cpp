@@ -2,11 +2,13 @@
 
 #include "common/runtime/offload.h"
 #include "common/spec/replica_memory.h"
+#include "controller/main/house_check.h"
 #include "guest/replica/replica.h"
 
 namespace tercet::controller {
 
 GuestVerbs::GuestVerbs(ManagementApi& api, HouseRules rules) : api_(api), rules_(std::move(rules)) {
+  controller_.set_house_check(std::bind_front(check_house_rules, rules_));
   api.serve(verbs::kDeploy, [this](auto& call) { deploy(call); });
   api.serve(verbs::kUpgrade, [this](auto& call) { upgrade(call); });
   api.serve(verbs::kStop, [this](auto& call) { stop(call, false); });

@@ -254,6 +254,11 @@ void KeptSpecs::retrieve_modules() {
       context_.loop.now() + (lacks_one ? timings::kKeptQuestionGap : timings::kModuleRetention / 2);
 }
 
+bool KeptSpecs::has_guest_of(GuestId succession) const {
+  return std::ranges::any_of(
+      unlisted_, [&](const auto& item) { return succession_of(item.second) == succession; });
+}
+
 bool KeptSpecs::is_held_from(const GuestSpec& spec) const {
   return std::ranges::any_of(unlisted_, [&](const auto& item) {
     const GuestSpec& kept = item.second;

@@ -31,6 +31,8 @@ class KeptSpecs {
 
   // Whether a kept guest of another tenant has its name or its host name.
   bool is_held_from(const GuestSpec& spec) const;
+  // Whether hosts keep a guest of that succession, which etcd does not list.
+  bool has_guest_of(GuestId succession) const;
 
  private:
   struct Witness {

@@ -78,6 +78,11 @@ std::vector<ArchiverStatus> ArchiverSets::status() const {
   return status;
 }
 
+bool ArchiverSets::answers(const ArchiverAddress& archiver) const {
+  const auto watch = watches_.find(archiver);
+  return watch != watches_.end() && watch->second.health();
+}
+
 const std::pair<const std::string, ArchiverSets::Set>* ArchiverSets::set_for(
     const std::map<std::string, Set>& sets, const GuestSpec& spec, const Assignment& assignment) {
   const std::string& named = spec.archive.value.set;

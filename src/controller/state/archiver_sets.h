@@ -31,6 +31,7 @@ class ArchiverSets {
   std::map<std::string, Set> sets() const;
   std::vector<ArchiverAddress> all() const;
   std::vector<ArchiverStatus> status() const;
+  bool answers(const ArchiverAddress& archiver) const;
   bool can_archive(const GuestSpec& new_guest) const;
   // Not kNone if its gateway feeds an archive, or if it is still to be given a set.
   Archiving archiving_of(const Guest& guest) const;

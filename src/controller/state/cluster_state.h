@@ -85,6 +85,16 @@ class ClusterState {
   // Begins an epoch that no gateway process owns. The guest is given to none until the fence is
   // lifted.
   void fence(GuestId id);
+  // For a guest that an earlier leader has fenced. No gateway will report its debts, but the fence
+  // has noted them.
+  void keep_fenced(GuestId id) {
+    Guest& guest = guests_.at(id);
+    guest.is_being_stopped = true;
+    const Takeover& noted = guest.assignment().takeover;
+    guest.ladder = {.slips = noted.slips,
+                    .paid_at = context_.loop.now() + noted.slip_debt,
+                    .leak_paid_at = context_.loop.now() + noted.leak_debt};
+  }
   void lift_fence(GuestId id) { guests_.at(id).is_being_stopped = false; }
   void remove(GuestId id);
   // For a host on which the guest is not placed.

@@ -1,6 +1,7 @@
 #include "controller/state/commit_chain.h"
 
 #include <map>
+#include <ranges>
 
 #include "cluster/records/keys.h"
 #include "common/base/hash.h"
@@ -45,6 +46,13 @@ void CommitChain::append(std::vector<Store::Write> writes) {
 void CommitChain::amend(std::vector<Store::Write> writes) {
   if (steps_.empty() || steps_.back().sent) return append(std::move(writes));
   std::ranges::move(writes, std::back_inserter(steps_.back().writes));
+}
+
+void CommitChain::together(const Task& change) {
+  append({});
+  const size_t before = steps_.size();
+  change();
+  steps_[before - 1].followers = steps_.size() - before;
 }
 
 void CommitChain::when_committed(Done<> done) {
@@ -94,15 +102,22 @@ void CommitChain::send_next() {
   std::map<std::string, std::optional<Bytes>> latest;
   size_t bytes = 0;
   std::vector<Store::Condition> conditions{{keys::kPulse, revision_}};
-  for (steps_in_flight_ = 0; steps_in_flight_ < steps_.size(); ++steps_in_flight_) {
-    std::vector<Store::Write>& writes = steps_[steps_in_flight_].writes;
-    bytes += size_of(writes);
-    const bool full = latest.size() + writes.size() > kMaxWrites || bytes > kMaxBytes;
-    if (full && steps_in_flight_ > 0) break;
-    steps_[steps_in_flight_].sent = true;
-    const std::string& absent = steps_[steps_in_flight_].absent_key;
-    if (!absent.empty() && !latest.contains(absent)) conditions.push_back({absent, 0});
-    for (Store::Write& write : writes) latest[write.key] = std::move(write.value);
+  for (steps_in_flight_ = 0; steps_in_flight_ < steps_.size();) {
+    const auto first = steps_.begin() + static_cast<ptrdiff_t>(steps_in_flight_);
+    const std::ranges::subrange group(first, first + static_cast<ptrdiff_t>(1 + first->followers));
+    size_t writes = latest.size();
+    for (const Step& step : group) {
+      writes += step.writes.size();
+      bytes += size_of(step.writes);
+    }
+    if ((writes > kMaxWrites || bytes > kMaxBytes) && steps_in_flight_ > 0) break;
+    for (Step& step : group) {
+      step.sent = true;
+      if (!step.absent_key.empty() && !latest.contains(step.absent_key))
+        conditions.push_back({step.absent_key, 0});
+      for (Store::Write& write : step.writes) latest[write.key] = std::move(write.value);
+    }
+    steps_in_flight_ += group.size();
   }
   in_flight_ = {std::move(conditions), {{keys::kPulse, print_record(pulse_)}}};
   for (auto& [key, value] : latest) in_flight_->writes.push_back({key, std::move(value)});

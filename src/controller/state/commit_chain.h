@@ -36,6 +36,8 @@ class CommitChain {
   void require_absent(std::string key) { steps_.back().absent_key = std::move(key); }
   // Commits `writes` together with those that were appended last, if those have not left yet.
   void amend(std::vector<Store::Write> writes);
+  // Commits all that `change` appends in one transaction.
+  void together(const Task& change);
   // Calls `done` once all that has been appended is committed, or when that has taken too long.
   void when_committed(Done<> done);
   // Tells everybody who waits that the outcome is unknown.
@@ -64,6 +66,7 @@ class CommitChain {
     Done<> done;
     bool sent = false;
     std::string absent_key;
+    size_t followers = 0;  // So many of the next steps go in the same transaction.
   };
 
   void send_next();

@@ -46,7 +46,12 @@ struct Deployment {
   Format least_format = kOldestFormat;  // That the cluster must have for that state and the module.
   Actor by;                  // The operator is held to no quota but a tenant's number of guests.
   std::string caller_token;  // The text of a new one. It is not stored.
+  std::optional<GuestId> replaces;  // The guest of that name, which the Stopper holds.
 };
+
+// What the operator has laid down for every guest that a tenant starts. It may narrow `spec`. A
+// successor may keep what the guest that it replaces has.
+using HouseCheck = std::function<Outcome<>(GuestSpec& spec, const GuestSpec* replaced)>;
 
 struct ArchiveRestore {
   std::string name;
@@ -250,6 +255,10 @@ template <class... Arguments>
 
 inline tl::unexpected<Refusal> is_being_stopped(const std::string& name) {
   return refuse(Refusal::Kind::kNotYet, "{} is being stopped: try again", name);
+}
+
+inline tl::unexpected<Refusal> was_stopped_meanwhile(const std::string& name) {
+  return refuse(Refusal::Kind::kUndone, "{} was stopped meanwhile, so it is not replaced", name);
 }
 
 inline tl::unexpected<Refusal> is_quarantined(const std::string& name) {

@@ -1,0 +1,178 @@
+#include "controller/commands/succession_replay.h"
+
+#include "common/base/check.h"
+
+namespace tercet::controller {
+namespace {
+
+using archive::ArchiverPoll;
+
+constexpr Duration kArchiverAnswerPatience = 3s;
+constexpr Duration kReplayPatience = 10s;  // Between two signs of life.
+
+}  // namespace
+
+void SuccessionReplay::choose(Done<> done) {
+  poll_ = ArchiverPoll::ask(
+      context_.loop, context_.network, archivers_.all(),
+      archive::AskSuccessions{order_.name, order_.until}, kArchiverAnswerPatience,
+      [this, done = std::move(done)](const Successions& all) { done(choose_succession(all)); });
+}
+
+// Of several guests that have had the name, it is the one that had it last.
+Outcome<> SuccessionReplay::choose_succession(const Successions& answers) {
+  const archive::SuccessionSummary* newest = nullptr;
+  ArchiverAddress holder;
+  for (const auto& [archiver, summaries] : answers) {
+    for (const archive::SuccessionSummary& each : summaries) {
+      if ((!order_.by.tenant.empty() && each.tenant != order_.by.tenant) ||
+          each.succession != order_.succession.value_or(each.succession) ||
+          (newest &&
+           std::tie(each.born, each.replayable) <= std::tie(newest->born, newest->replayable))) {
+        continue;
+      }
+      newest = &each;
+      holder = archiver;
+    }
+  }
+  if (!newest) {
+    return refuse(Refusal::Kind::kNotFound, "no archiver that answered has a guest named {}",
+                  order_.name);
+  }
+
+  size_t witnesses = 0;
+  question_.succession = newest->succession;
+  question_.until = order_.until;
+  bool has_the_time = !order_.until;
+  for (const auto& [name, set] : archivers_.sets()) {
+    if (std::ranges::count(set.members, holder) == 0) continue;
+    set_ = name;
+    set_size_ = std::max(set.size, set.members.size());
+    for (const auto& [archiver, summaries] : answers) {
+      if (std::ranges::count(set.members, archiver) == 0) continue;
+      members_.push_back(archiver);
+      const auto own =
+          std::ranges::find(summaries, newest->succession, &archive::SuccessionSummary::succession);
+      if (own == summaries.end()) continue;
+      note_generations(*own);
+      witnesses += own->replayable && (!own->is_copy || order_.force);
+      has_the_time |= own->has_the_time;
+    }
+  }
+  TERCET_TRY(check_witnesses(witnesses));
+  if (has_the_time) return {};
+  return refuse(Refusal::Kind::kInvalid,
+                "the archive does not have {} as of that time: see --retention-hours", order_.name);
+}
+
+void SuccessionReplay::note_generations(const archive::SuccessionSummary& summary) {
+  generation_ = std::max(generation_, summary.generation + 1);
+  if (summary.replayable) last_started_ = std::max(last_started_, summary.replayable->generation);
+}
+
+Outcome<> SuccessionReplay::check_witnesses(size_t count) const {
+  if (count >= (order_.force ? 1 : archive_quorum(set_size_))) return {};
+  return refuse(Refusal::Kind::kUndone,
+                "{} of the {} archivers of {} can vouch for its last calls, and {} must: start the "
+                "others and try again. With --force the operator goes on from one, as a fork that "
+                "may lack calls",
+                count, set_size_, order_.name, archive_quorum(set_size_));
+}
+
+void SuccessionReplay::replay(Done<> done) {
+  const auto on_answers = [this, done = std::move(done)](const Successions& answers) {
+    Summaries summaries;
+    members_.clear();
+    for (const auto& [archiver, all] : answers) {
+      members_.push_back(archiver);
+      for (const archive::SuccessionSummary& each : all) {
+        if (each.succession != succession()) continue;
+        note_generations(each);
+        summaries.emplace_back(archiver, each);
+      }
+    }
+    choose_replayers(summaries, done);
+  };
+  poll_ =
+      ArchiverPoll::ask(context_.loop, context_.network, members_,
+                        archive::AskSuccessions{order_.name}, kArchiverAnswerPatience, on_answers);
+}
+
+void SuccessionReplay::seal(Done<> done) {
+  poll_ = ArchiverPoll::ask(context_.loop, context_.network, members_,
+                            archive::AskSeal{succession(), generation_}, kArchiverAnswerPatience,
+                            [this, done = std::move(done)](const Summaries& granted) {
+                              choose_replayers(granted, done);
+                            });
+}
+
+void SuccessionReplay::choose_replayers(const Summaries& summaries, const Done<>& done) {
+  Witnesses witnesses, from_s3;
+  for (const auto& [archiver, summary] : summaries) {
+    if (!summary || !summary->replayable) continue;
+    (summary->is_copy ? from_s3 : witnesses).emplace_back(archiver, *summary->replayable);
+  }
+  has_quorum_ = witnesses.size() >= archive_quorum(set_size_);
+  if (!has_quorum_ && order_.force)
+    witnesses.insert(witnesses.end(), from_s3.begin(), from_s3.end());
+  if (const Outcome<> enough = check_witnesses(witnesses.size()); !enough) return done(enough);
+  // Among equals, each guest prefers another, so that a whole site's replays are spread.
+  std::ranges::sort(witnesses, std::greater(), [&](const auto& witness) {
+    return std::tuple(witness.second, witness.first.id != shunned_,
+                      checksum(encode(witness.first.id, succession())));
+  });
+  // What a quorum has confirmed is on at least so many of the witnesses.
+  const size_t absent = set_size_ - witnesses.size();
+  const size_t quorum = archive_quorum(set_size_);
+  const size_t copies = quorum > absent ? quorum - absent : 1;
+  question_.at_least = witnesses.at(copies - 1).second;
+  if (replayed_ && longest_ >= witnesses.front().second &&
+      std::ranges::count(witnesses, replayed_->source, &Witnesses::value_type::first) > 0) {
+    return done({});
+  }
+  replayers_.clear();
+  for (const auto& [archiver, point] : witnesses) {
+    if (order_.until || point >= question_.at_least)
+      replayers_.insert(replayers_.begin(), archiver);
+  }
+  longest_ = witnesses.front().second;
+  ask_next_replayer(done);
+}
+
+void SuccessionReplay::ask_next_replayer(const Done<>& done) {
+  if (replayers_.empty())
+    return done(refuse(Refusal::Kind::kUndone, "{} cannot be replayed{}", order_.name, failures_));
+  const ArchiverAddress archiver = replayers_.back();
+  replayers_.pop_back();
+  poll_ = ArchiverPoll::ask(
+      context_.loop, context_.network, {archiver}, question_, kReplayPatience,
+      [this, done, archiver](const auto& answers) {
+        const std::string failure = answers.empty() ? "no answer" : answers[0].second.failure;
+        if (failure.empty()) {
+          replayed_ = {archiver, answers[0].second.spec};
+          return done({});
+        }
+        context_.log(fmt::format("{} cannot replay {}: {}", archiver.id, order_.name, failure));
+        failures_ += fmt::format(". {}: {}", archiver.id, failure);
+        ask_next_replayer(done);
+      });
+}
+
+GuestSpec SuccessionReplay::successor() const {
+  TERCET_CHECK(replayed_);
+  GuestSpec spec = replayed_->spec;
+  ArchiveSettings& settings = spec.archive.value;
+  settings.succession = succession();
+  settings.generation = generation_;
+  settings.set = set_;
+  settings.origin_source = replayed_->source;
+  settings.restored_as =
+      order_.until || !has_quorum_ ? RestoredAs::kFork : RestoredAs::kContinuation;
+  if (settings.restored_as == RestoredAs::kFork && !spec.allowed_calls.empty()) {
+    settings.hold = Hold::kReview;
+    settings.sent_in_review.clear();
+  }
+  return spec;
+}
+
+}  // namespace tercet::controller

@@ -1,0 +1,70 @@
+// One try at getting a successor's state from the archivers. A continuation is chosen as a new
+// gateway chooses a log: each call that left was confirmed by a quorum, so one of any other quorum
+// has it. An archiver that has yet to catch up after losing its disk is no witness.
+
+#pragma once
+
+#include "controller/state/archiver_sets.h"
+
+namespace tercet::controller {
+
+// Its steps come in this order, one at a time. Destroying it ends one, also from its callback.
+class SuccessionReplay {
+ public:
+  // The archiver `shunned` replays only if no other with as long a log can.
+  SuccessionReplay(const cluster::Context& context, const ArchiverSets& archivers,
+                   ArchiveRestore order, std::string shunned)
+      : context_(context),
+        archivers_(archivers),
+        order_(std::move(order)),
+        shunned_(std::move(shunned)) {}
+
+  // Asks every archiver what it has under the name.
+  void choose(Done<> done);
+  // Has one with the longest log replay it, and keep the state for the hosts.
+  void replay(Done<> done);
+  // Has a quorum refuse every earlier generation, for good, so that no further call can leave. It
+  // replays again if the log has grown. Only this step changes anything.
+  void seal(Done<> done);
+
+  GuestId succession() const { return question_.succession; }
+  uint64_t generation() const { return generation_; }  // The successor's.
+  // The highest generation of which an archiver has a log.
+  uint64_t last_started() const { return last_started_; }
+  // Requires: it has replayed.
+  GuestSpec successor() const;
+
+ private:
+  struct Replayed {
+    ArchiverAddress source;
+    GuestSpec spec;
+  };
+  using Successions = archive::ArchiverPoll::Answers<archive::AskSuccessions>;
+  using Summaries = archive::ArchiverPoll::Answers<archive::AskSeal>;
+  using Witnesses = std::vector<std::pair<ArchiverAddress, archive::ReplayPoint>>;
+
+  Outcome<> choose_succession(const Successions& answers);
+  void note_generations(const archive::SuccessionSummary& summary);
+  Outcome<> check_witnesses(size_t count) const;
+  void choose_replayers(const Summaries& summaries, const Done<>& done);
+  void ask_next_replayer(const Done<>& done);
+
+  const cluster::Context& context_;
+  const ArchiverSets& archivers_;
+  const ArchiveRestore order_;
+  const std::string shunned_;
+  std::string set_;
+  size_t set_size_ = 0;
+  std::vector<ArchiverAddress> members_;  // Of the set. Those that are silent are left out.
+  bool has_quorum_ = false;               // Of witnesses. Otherwise it was forced.
+  uint64_t generation_ = 0;
+  uint64_t last_started_ = 0;
+  archive::AskReplay question_;
+  std::vector<ArchiverAddress> replayers_;  // Yet to be tried, the best last.
+  archive::ReplayPoint longest_;            // Of any log, when those were chosen.
+  std::string failures_;
+  std::optional<Replayed> replayed_;
+  std::unique_ptr<archive::ArchiverPoll> poll_;
+};
+
+}  // namespace tercet::controller

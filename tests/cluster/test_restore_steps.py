@@ -1,0 +1,79 @@
+"""A restore from the archive that is refused changes nothing, and one that has begun is finished."""
+
+import faults
+from harness import wait_until, wasm
+from tills import TillTest
+
+REPLACE = ("restore", "till", "--from-archive", "--replace")
+
+
+class Refusals(TillTest):
+    def open_till(self, *flags):
+        self.start(hosts=3, gateways=1, archivers=1).deploy("till", "payments", *flags)
+        self.assertEqual(self.pay(), 1)
+        self.await_archived()
+
+    def test_the_original_serves_on_if_its_successor_is_over_the_quota(self):
+        self.open_till("--tenant=ann")
+        self.cluster.admin("c1", "PUT", "/v1/tenants/ann/quota", {"max_guest_memory_mib": 64})
+        self.assertRefused(self.as_ann(*REPLACE), "quota")
+        self.assertIsNotNone(self.cluster.guest("till"))
+        self.assertEqual(self.pay(), 2)
+
+    def test_a_quarantined_guest_is_not_sealed(self):
+        self.open_till()
+        self.quarantine()
+        self.assertRefused(self.cluster.run(*REPLACE, check=False), "tercet rebuild till")
+        self.cluster.run("rebuild", "till")
+        self.assertEqual(self.pay(), 2)
+
+    def test_payments_that_only_absent_hosts_have_are_not_replaced(self):
+        self.open_till()
+        cluster = self.cluster
+        cluster.kill("a1")
+        self.assertEqual(self.pay(), 2)
+        with faults.cut_off(cluster, "h1", "h2"):
+            cluster.kill("g1")
+            cluster.up()
+            wait_until("it is stranded", lambda: cluster.guest("till")["state"] == "recovering")
+            self.assertRefused(cluster.run(*REPLACE, check=False), "was not stopped", "--force")
+        self.assertEqual(self.pay(), 3)
+
+    def test_a_tenant_does_not_regain_an_origin_that_the_operator_has_withdrawn(self):
+        cluster = self.start(hosts=3, archivers=1)
+        cluster.run("deploy", "till", wasm("payments"), "--tenant=ann", "--allow-call", self.bank.origin)
+        cluster.run("stop", "till", "--yes")
+        self.assertRefused(self.as_ann("restore", "till", "--from-archive"), "--tenant-call")
+        cluster.run("restore", "till", "--from-archive")
+        kept = self.as_ann(*REPLACE)
+        self.assertEqual(kept.returncode, 0, kept.stderr)
+
+
+class Commits(TillTest):
+    def test_etcd_never_lacks_the_guest_so_no_new_leader_can(self):
+        self.start(hosts=3, archivers=1).deploy("till")
+
+        def created():
+            return self.etcd().call("range", key="/tercet/state/routes/guests/till")["kvs"][0]["create_revision"]
+        before = created()
+        self.cluster.run(*REPLACE)
+        self.assertEqual(created(), before)
+        wait_until("its record is gone", lambda: not self.etcd().items("/tercet/state/restores/"))
+
+    def test_the_next_leader_replays_again_if_the_archiver_with_the_state_is_lost(self):
+        cluster = self.start(hosts=3, archivers=3, controllers=2)
+        cluster.deploy("till")
+        self.assertEqual(self.pay(), 1)
+        self.await_archived()
+        cluster.run("stop", "till", "--yes")
+        blobs, leader = set(cluster.folder.glob("archive/*/blob-*")), cluster.leader()
+        # An archiver gives a state only to the hosts that etcd names.
+        for archiver in cluster.ids("a"):
+            cluster.admin(archiver, "PUT", "/v1/fault", {"cut_etcd": True})
+        self.begin("restore", "till", "--from-archive")
+        wait_until("etcd lists the successor", lambda: self.etcd().items("/tercet/state/routes/guests/"))
+        [state] = set(cluster.folder.glob("archive/*/blob-*")) - blobs
+        cluster.kill(state.parent.name, leader)
+        for archiver in set(cluster.ids("a")) - cluster.ended:
+            cluster.admin(archiver, "PUT", "/v1/fault", {})
+        self.assertEqual(self.pay(), 2)
