@@ -60,6 +60,11 @@ constexpr Rule sends_calls_at_most_once{Format::kFourth};
 constexpr Rule lists_unsent_epochs{Format::kFourth};
 // No poll ends a step of an upgrade, and an upgrade has UpgradeTerms.
 constexpr Rule upgrades_by_stated_steps{Format::kFourth};
+// Format 5's upgrades also await work that follows a reply, and take no file for proof that memory
+// may go. An old program drains with no call open too, and gets new secrets but no timers.
+constexpr Rule upgrades_without_guessing{Format::kFifth};
+// And a guest whose memory stays full is restarted. It goes by the format of its settings.
+constexpr Rule restarts_exhausted_guests{Format::kFifth};
 // A crash is undone though the guest has taken results since the request, and it gets those again.
 constexpr Rule redelivers_results{Format::kFourth};
 
@@ -80,6 +85,8 @@ constexpr Rule takes_file_orders{Format::kFourth};
 
 // A standby is given a fourth seat once it has caught up, and a spec can ask for one.
 constexpr Rule has_fourth_seats{Format::kFourth};
+// Zone mates may be among three seats, and may be three, or two pairs.
+constexpr Rule names_all_zone_mates{Format::kFifth};
 
 // Hosts encrypt a replica's log and snapshots, and etcd has a new guest's environment encrypted.
 constexpr Rule encrypts_at_rest{Format::kFourth};

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "controller/placement/choice.h"
+#include "controller/policy/footprint.h"
 #include "controller/policy/gateway_share.h"
 #include "controller/policy/guest.h"
 #include "controller/policy/health.h"
@@ -31,6 +32,7 @@ struct Observation {
   placement::Replacement replacing(const Guest& guest, const HostId& seat) const {
     placement::Replacement replacement{guest.id()};
     if (!guest.has_forgotten(seat)) replacement.leaving = fleet.find(seat);
+    replacement.outside_zone_of = find_only_zone(fleet, guest, seat);
     return replacement;
   }
 
