@@ -58,6 +58,7 @@ typedef enum {
   TERCET_TOO_MANY_CALLS = -6,   // Too many calls, or bytes of them, are still unanswered.
   TERCET_NO_EVENT = -7,         // The last wait timed out, or its event was already read.
   TERCET_NO_ROOM = -8,          // The store is full, so the call's outcome could not be recorded.
+  TERCET_IN_TRANSACTION = -9,   // See tercet_host_mark_transaction().
 } tercet_error;
 
 // The host's functions. Most guests need only the wrappers that follow them.
@@ -101,6 +102,13 @@ TERCET_IMPORT(ask_to_stop) void tercet_ask_to_stop(void);
 // As tercet_ask_to_stop(), for a program whose state is all in the store. The event is then left
 // out if the program is to finish its requests beside the new one, as one that never asks does.
 TERCET_IMPORT(nothing_to_save) void tercet_nothing_to_save(void);
+
+// Says whether the program has work in hand that no open request stands for, such as a capture that
+// follows a reply. An upgrade waits for that as for a request, or is refused.
+TERCET_IMPORT(mark_work) void tercet_mark_work(bool has_work);
+
+// The guest's --memory-mib, which may rise while it runs. It is for a garbage collector.
+TERCET_IMPORT(memory_mib) uint32_t tercet_memory_mib(void);
 
 // Ends a save, and does not return. At any other time it does nothing. A program that uses neither
 // this nor tercet_ask_to_stop() has also saved when it next blocks in tercet_next().

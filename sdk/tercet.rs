@@ -122,6 +122,12 @@ pub fn nothing_to_save() {
     unsafe { host::nothing_to_save() }
 }
 
+/// Says whether the program has work in hand that no open request stands for. An upgrade waits for
+/// that as for a request, or is refused.
+pub fn mark_work(has_work: bool) {
+    unsafe { host::mark_work(has_work.into()) }
+}
+
 /// Ends a save, and does not return. At any other time it does nothing. A program that uses neither
 /// this nor [`ask_to_stop`] has also saved when it next blocks for an event.
 pub fn saved() {
@@ -272,6 +278,7 @@ mod host {
         pub fn ask_to_save();
         pub fn ask_to_stop();
         pub fn nothing_to_save();
+        pub fn mark_work(has_work: u32);
         pub fn saved();
         pub fn ready();
         pub fn secret(name: *const u8, name_size: usize, buffer: *mut u8, capacity: usize) -> i32;

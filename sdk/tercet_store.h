@@ -30,6 +30,7 @@ typedef enum {
   TERCET_STORE_FULL = -3,     // Delete some keys, or raise --data-mib.
   TERCET_STORE_DAMAGED = -4,  // Something else has written to /data/tercet.store.
   TERCET_STORE_BAD_WEBHOOK = -5,
+  TERCET_STORE_STALE = -6,  // See tercet_host_mark_transaction().
 } tercet_store_error;
 
 // The host's functions, which every SDK uses. `writes` is the transaction so far. Each write is the
@@ -57,6 +58,19 @@ int tercet_host_store_scan(const char* writes, size_t writes_size, const char* f
 
 // Carries out all of the writes and returns 0, or none and returns a tercet_store_error.
 TERCET_IMPORT(store_commit) int tercet_host_store_commit(const char* writes, size_t writes_size);
+
+typedef enum {
+  TERCET_NO_TRANSACTION,
+  TERCET_READING,
+  TERCET_WRITING,
+} tercet_transaction_stage;
+
+// For a runtime whose threads can switch in the midst of a transaction. It says where each begins,
+// first writes and has ended. Meanwhile the host refuses calls, and from the first write on it
+// holds a server's replies back, or turns them into 502. If the other program of an overlapping
+// upgrade has run meanwhile, this and the commit return TERCET_STORE_STALE. Otherwise this returns
+// 0.
+TERCET_IMPORT(mark_transaction) int tercet_host_mark_transaction(tercet_transaction_stage stage);
 
 #undef TERCET_IMPORT
 

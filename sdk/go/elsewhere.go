@@ -32,6 +32,8 @@ func onStop(func() error) {}
 
 func ready() {}
 
+func countWork(int) {}
+
 func secret(name string) ([]byte, bool) {
 	value, isSet := os.LookupEnv(name)
 	return []byte(value), isSet

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"time"
 )
 
 // Who is waiting for which event. One goroutine reads them all, and is parked meanwhile in the
@@ -14,6 +15,7 @@ var waiting struct {
 	stop  func() error
 	save  func() error
 	timer func(*Tx, Timer) error
+	work  int // How many functions of Go have yet to return.
 }
 
 // Once this is closed no call leaves, and no deadline waits for the gateway.
@@ -95,13 +97,30 @@ func exitWith(err error) {
 	os.Exit(0)
 }
 
-func call(method, url, headers string, body []byte, timeout int64) (<-chan event, error) {
+// How long a call waits for another goroutine's transaction, which may itself be waiting for the call.
+const patienceWithTransaction = time.Second
+
+func call(cancelled <-chan struct{}, method, url, headers string, body []byte, timeout int64) (<-chan event, error) {
 	if isInTransaction() {
 		return nil, ErrInTransaction
 	}
 	if err := watchEvents(); err != nil {
 		return nil, err
 	}
+	for pause := time.Millisecond; ; pause *= 2 {
+		result, err := tryCall(method, url, headers, body, timeout)
+		if err != ErrInTransaction || pause > patienceWithTransaction {
+			return result, err
+		}
+		select {
+		case <-time.After(pause):
+		case <-cancelled:
+			return nil, err
+		}
+	}
+}
+
+func tryCall(method, url, headers string, body []byte, timeout int64) (<-chan event, error) {
 	waiting.Lock()
 	defer waiting.Unlock()
 	id, err := startCall(method, url, headers, body, timeout)
@@ -140,6 +159,13 @@ func onTimer(handle func(*Tx, Timer) error) {
 	defer waiting.Unlock()
 	waiting.timer = handle
 	hostWatchTimers()
+}
+
+func countWork(change int) {
+	waiting.Lock()
+	defer waiting.Unlock()
+	waiting.work += change
+	hostMarkWork(uint32(waiting.work))
 }
 
 func ready() { hostReady() }

@@ -38,6 +38,15 @@ func hostReady()
 //go:wasmimport tercet check_input
 func hostCheckInput() uint32
 
+//go:wasmimport tercet mark_work
+func hostMarkWork(count uint32)
+
+//go:wasmimport tercet memory_mib
+func hostMemoryMiB() uint32
+
+//go:wasmimport tercet mark_transaction
+func markTransaction(stage uint32) int32
+
 //go:wasmimport tercet store_get
 //go:noescape
 func hostStoreGet(writes unsafe.Pointer, writesSize uint32, key unsafe.Pointer, keySize uint32,
@@ -85,6 +94,7 @@ var refusals = map[int64]error{
 	-5: errors.New("tercet: a call needs a method other than CONNECT, and an http or https URL"),
 	-6: errors.New("tercet: too many calls, or bytes of them, are still unanswered"),
 	-8: errors.New("tercet: the call was not sent, since the store is full: delete some keys, or raise --data-mib"),
+	-9: ErrInTransaction,
 }
 
 type event struct {

@@ -80,7 +80,7 @@ func exchange(peer socket, first []byte, handler http.Handler) error {
 	return peer.writeAll(reply)
 }
 
-// The host has a whole request ready at once, and never makes a write wait.
+// The host has a whole request ready at once, and makes a write wait only for a transaction.
 type socket int
 
 func (peer socket) Read(buffer []byte) (int, error) {
@@ -94,6 +94,8 @@ func (peer socket) Read(buffer []byte) (int, error) {
 }
 
 func (peer socket) writeAll(bytes []byte) error {
+	store.Lock()
+	defer store.Unlock()
 	for len(bytes) > 0 {
 		size, err := syscall.Write(int(peer), bytes)
 		if err != nil {

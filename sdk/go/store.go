@@ -19,6 +19,15 @@ var (
 	ErrBadWebhook = errors.New("tercet: a webhook is too large, or its URL, headers or signing key are malformed")
 	// A crash would drop the transaction, and could not take back the call or the inner transaction.
 	ErrInTransaction = errors.New("tercet: a transaction must end before a call or another transaction")
+	// What it has read may be out of date. Run it again.
+	ErrStale = errors.New("tercet: the transaction waited, and the other program of an upgrade ran meanwhile")
+)
+
+// The stages of a transaction, as the host is told them.
+const (
+	noTransaction = iota
+	reading
+	writing
 )
 
 // The host's results and the form of a write, which sdk/tercet_store.h describes.
@@ -30,7 +39,7 @@ const (
 // How many bytes of keys and values Keys reads ahead.
 const scanRoom = 1024
 
-var storeErrors = map[int32]error{-2: ErrTooLarge, -3: ErrFull, -4: ErrDamaged, -5: ErrBadWebhook}
+var storeErrors = map[int32]error{-2: ErrTooLarge, -3: ErrFull, -4: ErrDamaged, -5: ErrBadWebhook, -6: ErrStale}
 
 var store struct {
 	sync.Mutex
@@ -46,25 +55,33 @@ var store struct {
 
 // A Tx reads and writes the store, until the function that it was given to returns. Its reads see
 // its own writes. A read panics with ErrDamaged or ErrTooLarge if it cannot tell the answer.
-type Tx struct{ hasEnded bool }
+type Tx struct {
+	writes      int
+	isCommitted bool
+	hasEnded    bool
+}
 
 // Transact runs body on the guest's key-value store, which outlives any crash and any upgrade. See
 // docs/store.md. If Transact returns nil, all of body's writes stand. If it returns an error or
 // panics, none does. So reply with success only afterwards.
 //
-// Transactions run one at a time, and body must not wait for anything. Outside Tercet the store is
-// in memory, and begins empty.
-func Transact(body func(*Tx) error) error {
+// Transactions run one at a time, and body must not wait for anything. Other goroutines' calls and
+// replies wait for its end. Outside Tercet the store is in memory, and begins empty.
+func Transact(body func(*Tx) error) (err error) {
 	if isInTransaction() {
 		return ErrInTransaction
 	}
 	yieldToResult()
 	store.Lock()
 	store.isOpen.Store(true)
+	markTransaction(reading)
 	store.writes = store.writes[:0]
 	tx := &Tx{}
 	defer func() {
 		tx.hasEnded, store.visited.isKnown = true, false
+		if result := markTransaction(noTransaction); result != 0 && !tx.isCommitted {
+			err = storeErrors[result]
+		}
 		store.isOpen.Store(false)
 		store.Unlock()
 	}()
@@ -91,6 +108,7 @@ func runAndCommit(tx *Tx, body func(*Tx) error) error {
 	if result := storeCommit(store.writes); result != 0 {
 		return storeErrors[result]
 	}
+	tx.isCommitted = true
 	return nil
 }
 
@@ -196,6 +214,9 @@ func (tx *Tx) read(find func(writes []byte, key string, buffer []byte) int32, ke
 // A key that is too long must not spill into the kind, which is in the top byte of its size.
 func (tx *Tx) write(kind uint64, key string, value []byte, markedSize uint32) {
 	tx.checkOpen()
+	if tx.writes++; tx.writes == 1 {
+		markTransaction(writing)
+	}
 	store.visited.isKnown = false
 	store.writes = binary.LittleEndian.AppendUint64(store.writes, uint64(markedSize)<<32|kind|uint64(min(len(key), 1<<24-1)))
 	store.writes = append(append(store.writes, key...), value...)

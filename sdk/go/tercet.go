@@ -58,6 +58,16 @@ func Secret(name string) ([]byte, bool) { return secret(name) }
 // waits for anything counts as having started. A second call replaces the first.
 func OnUpgrade(save func() error) { onUpgrade(save) }
 
+// Go runs work in a goroutine of its own, and has an upgrade wait for it as for a request. Use it for
+// what follows a reply or a timer, and not for a job that never ends.
+func Go(work func()) {
+	countWork(1)
+	go func() {
+		defer countWork(-1)
+		work()
+	}()
+}
+
 // OnStop is for a program with jobs in the background. Without it an upgrade waits until every
 // goroutine rests, and is refused if they never do.
 //

@@ -65,7 +65,7 @@ func (transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		method = http.MethodGet
 	}
 	url := request.URL.Scheme + "://" + request.URL.Host + request.URL.RequestURI()
-	result, err := call(method, url, linesOfCall(request.Header), body, int64(timeout))
+	result, err := call(limit.Done(), method, url, linesOfCall(request.Header), body, int64(timeout))
 	if err != nil {
 		return nil, err
 	}

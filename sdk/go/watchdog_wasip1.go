@@ -42,6 +42,7 @@ func watchForStarvation() {
 	var ignored runtime.MemStats
 	pause, isStarved := busyPause, false
 	for range watchdog.timer.C {
+		followMemorySetting()
 		state, hasInput := hostCheckInput(), watchdog.hasInput.Swap(false)
 		// A server with a backlog never blocks either, but it takes its input with no help.
 		isStarved = state != hasBlocked && (isStarved || !hasInput)

@@ -206,6 +206,18 @@ NATIVE(store_commit) {
   return result == 0 ? JS_UNDEFINED : throw_store_error(js, result);
 }
 
+// storeHasWritten(count, bytes): whether the open transaction's writes have reached either.
+NATIVE(store_has_written) {
+  uint32_t count, bytes;
+  if (JS_ToUint32(js, &count, argv[0]) || JS_ToUint32(js, &bytes, argv[1])) return JS_EXCEPTION;
+  for (size_t at = 0; at + 8 <= tercet_writes.size && count > 0; --count) {
+    uint32_t sizes[2];
+    memcpy(sizes, tercet_writes.data + at, sizeof sizes);
+    at += sizeof sizes + (sizes[0] & 0xffffff) + (sizes[1] == UINT32_MAX ? 0 : sizes[1]);
+  }
+  return JS_NewBool(js, count == 0 || tercet_writes.size >= bytes);
+}
+
 // It drops whatever has not been committed.
 NATIVE(store_end) {
   (void)js;
@@ -217,8 +229,11 @@ NATIVE(store_end) {
 
 void define_store_functions(JSContext* js, JSValueConst native) {
   static const JSCFunctionListEntry functions[] = {
-      JS_CFUNC_DEF("storeSetUp", 3, store_set_up), JS_CFUNC_DEF("storeKeys", 2, store_keys),
-      JS_CFUNC_DEF("storeBegin", 1, store_begin), JS_CFUNC_DEF("storeCommit", 0, store_commit),
+      JS_CFUNC_DEF("storeSetUp", 3, store_set_up),
+      JS_CFUNC_DEF("storeKeys", 2, store_keys),
+      JS_CFUNC_DEF("storeBegin", 1, store_begin),
+      JS_CFUNC_DEF("storeCommit", 0, store_commit),
+      JS_CFUNC_DEF("storeHasWritten", 2, store_has_written),
       JS_CFUNC_DEF("storeEnd", 0, store_end)};
   DEFINE_NATIVES(js, native, functions);
 }

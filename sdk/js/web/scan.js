@@ -1,20 +1,26 @@
 // A walk through the store that lets other requests in. See docs/store.md.
 import { native } from "./native.js";
-import { transact } from "./store.js";
+import { crashIfPromise, refuseAsync, transact } from "./store.js";
 import { setTimeout } from "./timers.js";
+
+// A transaction of a scan ends at the first of these. Time alone would not do, since the clock stands in a pause of the cluster.
+const SLICE_MS = 0.5;
+const SLICE_KEYS = 2000;
+const SLICE_WRITES = 100;
+const SLICE_BYTES = 256 << 10;
 
 /** @type {typeof import("../tercet.js").scan} */
 export async function scan(prefix, from, visit) {
+  refuseAsync(visit);
   for (;;) {
-    const until = native.now() + 0.5;
+    const until = native.now() + SLICE_MS;
     const next = transact((/** @type {import("../tercet.js").Transaction} */ transaction) => {
-      let isLate = false;
+      let isOver = false;
+      let keys = 0;
       for (const key of transaction.keys(prefix, from)) {
-        if (isLate) return key;
-        const result = visit(transaction, key);
-        if (result instanceof Promise) throw new TypeError("A transaction cannot await anything");
-        if (result === false) break;
-        isLate = native.now() >= until;
+        if (isOver) return key;
+        if (crashIfPromise(visit(transaction, key)) === false) break;
+        isOver = ++keys >= SLICE_KEYS || native.storeHasWritten(SLICE_WRITES, SLICE_BYTES) || native.now() >= until;
       }
       return undefined;
     });

@@ -5,13 +5,21 @@ import { reportError } from "./console.js";
 import { onCallResult } from "./fetch.js";
 import { linesIn, requestOf, Response, takeContent } from "./messages.js";
 import { BAD_HEADERS, internal, native, refusal } from "./native.js";
-import { runDueTimer } from "./store.js";
+import { refuseAsync, runDueTimer } from "./store.js";
 import { onTimer, setTimeout } from "./timers.js";
 import { URL } from "./url.js";
 
 const origin = `http://${native.guestName}`;
-// A guest lives on after it has replied, so a promise needs nothing to keep it going.
-const context = { waitUntil() {}, passThroughOnException() {} };
+
+let awaitedPromises = 0;
+
+// A promise goes on after the reply in any case. This has an upgrade wait for it.
+function waitUntil(promise) {
+  native.markWork(++awaitedPromises > 0);
+  Promise.resolve(promise).catch(reportError).then(() => native.markWork(--awaitedPromises > 0));
+}
+
+const context = { waitUntil, passThroughOnException() {} };
 
 // A program that makes a call at its top level may get requests before it has a handler.
 const started = Promise.withResolvers();
@@ -20,9 +28,10 @@ let handler = {
   save: () => started.promise.then(() => handler.save?.(env)),
 };
 
+// Not 500, which would say that the request was undone. Its commits stand.
 function fail(id, error) {
   reportError(error);
-  native.reply(id, 500, "Content-Type: text/plain\r\n", "Internal Server Error\n");
+  native.reply(id, 502, "Content-Type: text/plain\r\n", "The guest took the request, but failed before it had answered.\n");
 }
 
 function send(id, response, content) {
@@ -72,7 +81,7 @@ async function onSave() {
 
 function onStoredTimer() {
   try {
-    runDueTimer((transaction, timer) => handler.timer(transaction, timer, env));
+    runDueTimer((transaction, timer) => handler.timer(transaction, timer, env, context));
   } catch (error) {
     reportError(error);
   }
@@ -96,6 +105,7 @@ native.setHooks(onRequest, onCallResult, onSave, onTimer, onRejection, onStoredT
 
 export function serve(program) {
   if (typeof program?.fetch !== "function") throw new TypeError("The default export has no fetch()");
+  refuseAsync(program.timer);
   handler = program;
   if (program.timer) native.watchTimers();
   if (!program.save) native.nothingToSave();

@@ -1,4 +1,5 @@
 // The guest's key-value store, which outlives any crash and any upgrade. See docs/store.md.
+import { reportError } from "./console.js";
 import { linesIn, Request } from "./messages.js";
 import { copyOf, isBytes, native } from "./native.js";
 
@@ -7,6 +8,20 @@ let open = null;
 // A crash would drop the open transaction, and could not take back what had been done inside it.
 export function checkNoTransaction() {
   if (open) throw new TypeError("A transaction must end before a call or another transaction");
+}
+
+const CANNOT_AWAIT = "A transaction cannot await anything";
+
+// Before `body` has begun, since nothing but a crash could stop the rest of it.
+export function refuseAsync(body) {
+  if (body?.[Symbol.toStringTag] === "AsyncFunction") throw new TypeError(CANNOT_AWAIT);
+}
+
+// What a body has returned. The rest of a promise could make calls for writes that were dropped.
+export function crashIfPromise(result) {
+  if (typeof result?.then !== "function") return result;
+  reportError(new TypeError(`${CANNOT_AWAIT}, so its function must not return a promise`));
+  return native.exit(1);
 }
 
 // Anything else would be stored as "[object Object]" or the like, and be lost unnoticed.
@@ -76,11 +91,11 @@ export function runDueTimer(handle) {
 // Runs `body`, and returns what it does. Then all of its writes stand. If this throws, none does.
 export function transact(body) {
   checkNoTransaction();
+  refuseAsync(body);
   open = new Transaction();
   try {
     native.storeBegin(open);
-    const result = body(open);
-    if (typeof result?.then === "function") throw new TypeError("A transaction cannot await anything");
+    const result = crashIfPromise(body(open));
     native.storeCommit();
     return result;
   } finally {

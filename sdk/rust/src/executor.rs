@@ -1,6 +1,6 @@
 //! Runs futures on the guest's one thread, in the order in which they were woken.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::future::Future;
 use std::pin::Pin;
@@ -12,6 +12,8 @@ type Task<'a> = Pin<Box<dyn Future<Output = ()> + 'a>>;
 thread_local! {
     static WOKEN: RefCell<VecDeque<u64>> = RefCell::default();
     static DETACHED: RefCell<Vec<Task<'static>>> = RefCell::default();
+    static IS_SERVING: Cell<bool> = Cell::default();
+    static AWAITED_TASKS: Cell<usize> = Cell::default();
 }
 
 struct TaskId(u64);
@@ -22,7 +24,34 @@ impl Wake for TaskId {
     }
 }
 
+/// While one of these lives, an upgrade waits.
+struct Work;
+
+impl Work {
+    fn begin() -> Self {
+        AWAITED_TASKS.with(|count| count.set(count.get() + 1));
+        crate::raw::mark_work(true);
+        Work
+    }
+}
+
+impl Drop for Work {
+    fn drop(&mut self) {
+        crate::raw::mark_work(AWAITED_TASKS.with(|count| count.replace(count.get() - 1)) > 1);
+    }
+}
+
+/// Tasks that are spawned before this are the program's own jobs, which need never end.
+pub fn begin_serving() {
+    IS_SERVING.with(|is_serving| is_serving.set(true));
+}
+
 pub fn spawn_detached(task: impl Future<Output = ()> + 'static) {
+    let work = IS_SERVING.with(Cell::get).then(Work::begin);
+    let task = async move {
+        task.await;
+        drop(work);
+    };
     DETACHED.with(|detached| detached.borrow_mut().push(Box::pin(task)));
 }
 

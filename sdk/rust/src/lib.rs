@@ -47,6 +47,7 @@ pub use timers::{on_timer, FailedWebhook, Timer, Webhook};
 pub fn serve<Answer: Future<Output = Response>>(mut handler: impl FnMut(Request) -> Answer) {
     let mut executor = executor::Executor::default();
     executor.run_until_stalled();
+    executor::begin_serving();
     raw::ask_to_stop();
     raw::ready();
     loop {
@@ -82,7 +83,10 @@ pub fn sleep(span: Duration) -> impl Future<Output = ()> {
     reactor::Sleep::new(span)
 }
 
-/// Runs `task` in the background while [`serve`] does. An upgrade drops it.
+/// Runs `task` in the background while [`serve`] does.
+///
+/// An upgrade waits for it as for a request, unless it was spawned before `serve`: then it is
+/// dropped. So spawn a job that never ends before that, and have it spawn each piece of its work.
 pub fn spawn(task: impl Future<Output = ()> + 'static) {
     executor::spawn_detached(task);
 }

@@ -6,28 +6,51 @@ use crate::{sleep, transact, StoreError, Transaction};
 
 const ENTRIES_AT_ONCE: usize = 16;
 
+// A transaction of a scan ends at the first of these. Time alone would not do, since the clock stands
+// in a pause of the cluster.
+const SLICE_TIME: Duration = Duration::from_micros(500);
+const SLICE_KEYS: usize = 2000;
+const SLICE_WRITES: usize = 100;
+const SLICE_BYTES: usize = 256 << 10;
+
 /// Gives `visit` the keys that begin with `prefix` and are not before `from`, in the order of their
 /// bytes and with their values, for as long as it returns true.
 ///
-/// It works in transactions of half a millisecond, and rests between them. So it sees what others
-/// write ahead of it, though not always what `visit` itself writes to the next few keys. If it
-/// returns `Err`, the writes of its earlier transactions stand.
+/// It works in transactions of half a millisecond, and rests between them. It sees what others
+/// and `visit` itself write ahead of it. If it returns `Err`, the writes of its earlier transactions
+/// stand.
 pub async fn scan(
     prefix: impl AsRef<[u8]>,
     from: impl AsRef<[u8]>,
     mut visit: impl FnMut(&mut Transaction, &[u8], &[u8]) -> bool,
 ) -> Result<(), StoreError> {
     let mut from = from.as_ref().to_vec();
+    let mut at_once = ENTRIES_AT_ONCE;
     loop {
-        let began = Instant::now();
+        let (began, mut keys) = (Instant::now(), 0);
         let goes_on = transact(|transaction| {
-            while began.elapsed() < Duration::from_micros(500) {
-                let entries: Vec<_> =
-                    transaction.entries(&prefix, &from).take(ENTRIES_AT_ONCE).collect();
-                let wants_more = entries.iter().all(|(key, value)| visit(transaction, key, value));
-                match entries.get(ENTRIES_AT_ONCE - 1) {
-                    Some((last, _)) if wants_more => from = [last, &[0][..]].concat(),
-                    _ => return Ok(false),
+            while keys < SLICE_KEYS
+                && transaction.write_count < SLICE_WRITES
+                && transaction.writes.len() < SLICE_BYTES
+                && began.elapsed() < SLICE_TIME
+            {
+                let entries: Vec<_> = transaction.entries(&prefix, &from).take(at_once).collect();
+                let (writes_before, mut last) = (transaction.write_count, None);
+                at_once = ENTRIES_AT_ONCE;
+                for (key, value) in &entries {
+                    if !visit(transaction, key, value) {
+                        return Ok(false);
+                    }
+                    (keys, last) = (keys + 1, Some(key));
+                    // A write outdates what was read ahead, and the next visit is likely to write too.
+                    if transaction.write_count != writes_before {
+                        at_once = 1;
+                        break;
+                    }
+                }
+                match last {
+                    Some(key) => from = [key, &[0][..]].concat(),
+                    None => return Ok(false),
                 }
             }
             Ok::<_, StoreError>(true)

@@ -17,7 +17,7 @@ pub fn transact<T, E: From<StoreError>>(
     body: impl FnOnce(&mut Transaction) -> Result<T, E>,
 ) -> Result<T, E> {
     assert_no_transaction();
-    let mut transaction = Transaction { writes: Vec::new() };
+    let mut transaction = Transaction { writes: Vec::new(), write_count: 0 };
     IS_OPEN.with(|is_open| is_open.set(true));
     let result = body(&mut transaction);
     IS_OPEN.with(|is_open| is_open.set(false));
@@ -40,7 +40,8 @@ pub(crate) fn assert_no_transaction() {
 
 /// Its reads see its own writes. A read panics with a [`StoreError`] if it cannot tell the answer.
 pub struct Transaction {
-    writes: Vec<u8>,
+    pub(crate) writes: Vec<u8>,
+    pub(crate) write_count: usize,
 }
 
 impl Transaction {
@@ -115,6 +116,7 @@ impl Transaction {
     /// A key that is too long must not spill into `kind`, which is in the top byte of its size.
     pub(crate) fn write(&mut self, kind: u32, key: &[u8], value: &[u8], marked_size: u32) {
         let key_size = kind | key.len().min(0xff_ffff) as u32;
+        self.write_count += 1;
         self.writes.reserve(8 + key.len() + value.len());
         for part in [&key_size.to_le_bytes(), &marked_size.to_le_bytes(), key, value] {
             self.writes.extend_from_slice(part);

@@ -23,6 +23,7 @@ enum class MessageVerdict : int32_t {
   kTooManyCalls = -6,
   kNoEvent = -7,
   kNoRoom = -8,
+  kInTransaction = -9,
 };
 
 // In any case of letters.

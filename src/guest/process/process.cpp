@@ -15,6 +15,7 @@ struct SavedProcess {
   files::StoreReserve reserve;
   FileCopier copier;
   bool watches_timers = false;
+  ProgramMarks marks;
 
   static std::optional<SavedProcess> parse(ByteView bytes, const GuestSpec& spec) {
     Decoder decoder(bytes);
@@ -27,19 +28,24 @@ struct SavedProcess {
       decoder.get(saved.watches_timers);
     }
     if (!decoder.at_end()) decoder.get(saved.copier);
+    if (!decoder.at_end()) decoder.get(saved.marks);
     return decoder.ok() && decoder.at_end() ? std::optional(std::move(saved)) : std::nullopt;
   }
   static Bytes print(ByteView machine, const ProcessState& state,
                      const std::optional<ServerState>& server, const files::StoreReserve& reserve,
-                     bool watches_timers, std::optional<VirtualTime> uptime_stopped_at = {},
+                     bool watches_timers, const ProgramMarks& marks,
+                     std::optional<VirtualTime> uptime_stopped_at = {},
                      const FileCopier& copier = {}) {
     Bytes bytes = encode(machine, state);
     if (server) encode_to(bytes, *server);
+    const bool has_marks = marks != ProgramMarks{};
+    const bool has_copier = !copier.empty() || has_marks;
     const bool has_tail =
-        uptime_stopped_at || reserve != files::StoreReserve{} || watches_timers || !copier.empty();
+        uptime_stopped_at || reserve != files::StoreReserve{} || watches_timers || has_copier;
     if (server && (server->can_wait || has_tail)) encode_to(bytes, server->can_wait);
     if (has_tail) encode_to(bytes, uptime_stopped_at, reserve, watches_timers);
-    if (!copier.empty()) encode_to(bytes, copier);
+    if (has_copier) encode_to(bytes, copier);
+    if (has_marks) encode_to(bytes, marks);
     return bytes;
   }
 };
@@ -108,7 +114,9 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
                                  .can_commit = executable.imports_store_commit &&
                                                format_rules::manages_store_space(spec.format),
                                  .watches_timers = past->watches_timers,
-                                 .secrets = spec.secrets.value}));
+                                 .secrets = spec.secrets.value,
+                                 .memory_mib = spec.memory_mib,
+                                 .marks = past->marks}));
   process->context_.apply_reserve();
   process->context_.checks_input = executable.imports_check_input;
   if (!fresh) return process;
@@ -135,6 +143,8 @@ bool Process::run(VirtualTime horizon, uint64_t limit) {
   const wasm::Stop stop =
       context_.instance.run(std::min(limit, context_.state.clock.count_at(horizon)));
   stopped_at_ = now();
+  if (context_.instance.take_refused_growth()) [[unlikely]]
+    context_.marks.lacks_memory = format_rules::restarts_exhausted_guests(context_.format);
   if (stop == wasm::Stop::kLimit) return false;
   stop == wasm::Stop::kHostCall ? serve_host_call() : end_call(stop);
   return true;
@@ -143,6 +153,7 @@ bool Process::run(VirtualTime horizon, uint64_t limit) {
 void Process::wake(GuestEvent event) {
   TERCET_CHECK(phase() == Phase::kWaiting);
   context_.state.phase = Phase::kRunning;
+  context_.marks.lacks_memory = false;
   if (event.is_timer()) context_.watches_timers = false;
   if (context_.keeps_reserve()) tell_reserve_of(event);
   if (context_.server) return give_to_sockets(std::move(event));
@@ -268,12 +279,12 @@ void Process::take_files_from(Process& other) {
 void Process::take_turn_from(Process& other) {
   carry_on_from(other);
   context_.reserve = std::exchange(other.context_.reserve, {});
+  context_.marks.transaction.on_other_programs_turn();
   take_files_from(other);
 }
 
 bool Process::has_only_a_store() const {
-  return file_count() == 1 && !has_open_files() &&
-         files::inspect_store(*context_.files, &files::StorePages::exists);
+  return file_count() == 1 && !has_open_files() && has_store();
 }
 
 bool Process::has_open_files() const {
@@ -315,7 +326,8 @@ void Process::add_to(memory::GuestLines& lines) {
 Bytes Process::save() const {
   const Bytes machine = context_.instance.save();
   return SavedProcess::print(machine, context_.state, context_.server, context_.reserve,
-                             context_.watches_timers, context_.uptime_stopped_at, context_.copier);
+                             context_.watches_timers, context_.marks, context_.uptime_stopped_at,
+                             context_.copier);
 }
 
 files::Outcome<FileAnswer> Process::carry_out(const FileOrder& order) {
@@ -348,7 +360,7 @@ Bytes Process::export_state() {
   const Bytes machine = context_.instance.save();
   charge(count);
   return SavedProcess::print(machine, state, context_.server, context_.reserve,
-                             context_.watches_timers);
+                             context_.watches_timers, context_.marks);
 }
 
 Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
@@ -374,7 +386,7 @@ Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
   if (state.deadline != kNever) state.deadline = std::max(VirtualTime{}, state.deadline - passed);
   state.log_limiter = {};
   return SavedProcess::print(past->machine, state, past->server, past->reserve,
-                             past->watches_timers);
+                             past->watches_timers, past->marks);
 }
 
 Result<> Process::check_import() const {

@@ -50,6 +50,7 @@ class Process {
   bool is_server() const { return context_.server.has_value(); }
   const Executable& executable() const { return executable_; }
   SaveWish save_wish() const { return context_.state.saves; }
+  const ProgramMarks& marks() const { return context_.marks; }
   // Whether any of its files has a byte.
   bool has_data() const { return context_.files->nodes().used_blocks() > 0; }
   // As the FileSystem's.
@@ -135,6 +136,9 @@ class Process {
   void take_files_from(Process& other);
   // The same, with the clocks and the store's reserve.
   void take_turn_from(Process& other);
+  bool has_store() const {
+    return files::inspect_store(*context_.files, &files::StorePages::exists);
+  }
   // Whether it has a store, and no other file, named or open.
   bool has_only_a_store() const;
   bool has_open_files() const;

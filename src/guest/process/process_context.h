@@ -23,6 +23,7 @@
 #include "guest/process/guest_event.h"
 #include "guest/process/log_limiter.h"
 #include "guest/process/mounted_files.h"
+#include "guest/process/open_transaction.h"
 #include "guest/process/outside.h"
 #include "guest/process/server_state.h"
 #include "guest/wasm/instance.h"
@@ -73,6 +74,16 @@ struct ProcessState {
                 unread, log_limiter, halt_reason, descriptors)
 };
 
+// More of the same, which only a program of format 5 ever sets.
+struct ProgramMarks {
+  OpenTransaction transaction;
+  bool has_work = false;      // It has begun some that an upgrade must wait for, as for a request.
+  bool lacks_memory = false;  // A memory.grow has been refused since it took its last event.
+
+  bool operator==(const ProgramMarks&) const = default;
+  TERCET_FIELDS(transaction, has_work, lacks_memory)
+};
+
 struct ProcessContext {
   wasm::Instance instance;
   memory::PagedMemory& memory;
@@ -95,6 +106,8 @@ struct ProcessContext {
   bool can_commit = false;      // It imports tercet.store_commit, in a format that has the reserve.
   bool watches_timers = false;  // It is to be given one event, when a timer is due.
   std::vector<GuestSecret> secrets;
+  uint32_t memory_mib = 0;
+  ProgramMarks marks;
 
   VirtualTime now() const { return state.clock.at(instance.instructions()); }
   // The clock that never goes back, as the guest reads it.

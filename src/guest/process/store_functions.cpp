@@ -22,6 +22,7 @@ enum class StoreError : int32_t {
   kFull = -3,
   kDamaged = -4,
   kBadWebhook = -5,
+  kStale = -6,
 };
 
 Value value_of(StoreError error) { return static_cast<uint32_t>(error); }
@@ -76,7 +77,16 @@ Bytes draw_webhook_id(ProcessContext& context) {
   return id;
 }
 
+Value mark_transaction(ProcessContext& context, Arguments arguments) {
+  using Stage = OpenTransaction::Stage;
+  OpenTransaction& transaction = context.marks.transaction;
+  const bool is_stale = transaction.is_stale();
+  transaction.mark(static_cast<Stage>(std::min(arguments[0], static_cast<Value>(Stage::kWriting))));
+  return is_stale ? value_of(StoreError::kStale) : 0;
+}
+
 Value store_commit(ProcessContext& context, Arguments arguments) {
+  if (context.marks.transaction.is_stale()) return value_of(StoreError::kStale);
   files::Transaction transaction(*context.files, context.view(arguments[0], arguments[1]),
                                  context.format);
   for (files::AgendaWrite& write : transaction.agenda_writes()) {
@@ -102,6 +112,7 @@ Value watch_timers(ProcessContext& context, Arguments) {
 // fails or crashes is tried again, and keeps no other timer waiting.
 Value take_timer(ProcessContext& context, Arguments arguments) {
   context.view(arguments[0], arguments[1]);
+  if (!context.outside.gives_timers()) return value_of(StoreError::kNoKey);
   const uint64_t time = context.calendar_time();
   files::Outcome<size_t> size = files::refuse(files::kNoEntry);
   const files::Outcome<> changed = context.change_agenda([&](files::Agenda& agenda) {
@@ -143,6 +154,7 @@ constexpr HostFunction kStoreFunctions[] = {
     {"store_seek", "iiiiii", "i", store_read<&files::Transaction::seek>},
     {"store_scan", "iiiiii", "i", store_read<&files::Transaction::scan>, Format::kFourth},
     {"store_commit", "ii", "i", store_commit},
+    {"mark_transaction", "i", "i", mark_transaction, Format::kFifth},
     {"watch_timers", "", "", watch_timers, Format::kFourth},
     {"take_timer", "ii", "i", take_timer, Format::kFourth},
     {"failed_webhook", "iiii", "i", failed_webhook, Format::kFourth},

@@ -131,6 +131,7 @@ Value refuse_for_full_store(ProcessContext& context) {
 }
 
 Value call(ProcessContext& context, Arguments arguments) {
+  if (context.marks.transaction.is_open()) return as_i64(MessageVerdict::kInTransaction);
   const auto text = [&](size_t first) {
     return context.view(arguments[first], arguments[first + 1]);
   };
@@ -171,6 +172,13 @@ Value nothing_to_save(ProcessContext& context, Arguments) {
   context.state.saves = SaveWish::kNothingToSave;
   return 0;
 }
+
+Value mark_work(ProcessContext& context, Arguments arguments) {
+  context.marks.has_work = arguments[0] != 0;
+  return 0;
+}
+
+Value memory_mib(ProcessContext& context, Arguments) { return context.memory_mib; }
 
 Value saved(ProcessContext& context, Arguments) {
   context.signal = Signal::kSaved;
@@ -215,6 +223,8 @@ constexpr HostFunction kTercetFunctions[] = {
     {"saved", "", "", saved, Format::kFourth},
     {"ready", "", "", ready, Format::kFourth},
     {"check_input", "", "i", check_input, Format::kFourth},
+    {"mark_work", "i", "", mark_work, Format::kFifth},
+    {"memory_mib", "", "i", memory_mib, Format::kFifth},
     {"secret", "iiii", "i", read_secret, Format::kFourth},
 };
 

@@ -53,12 +53,13 @@ VirtualTime due_time(const ProcessContext& context, const Subscription& wanted) 
 }
 
 // False if the socket is not ready, and then `interest` says what could change that.
-bool check_socket(const SocketTable& sockets, SocketTable::Socket socket, PollEvent& readiness,
+bool check_socket(const ProcessContext& context, SocketTable::Socket socket, PollEvent& readiness,
                   Interest& interest) {
+  const SocketTable& sockets = context.server->sockets;
   const bool is_connection = SocketTable::is_connection(socket);
   if (readiness.type != Subscription::kRead) {
     interest.minds_events |= socket == SocketTable::kEvents;
-    return is_connection;
+    return is_connection && !context.marks.transaction.holds_replies();
   }
   if (sockets.is_readable(socket)) {
     readiness.bytes = is_connection ? sockets.unread(socket).size() : 1;
@@ -83,8 +84,7 @@ Forecast forecast(ProcessContext& context, const Subscription& wanted, Interest&
     if (!open) {
       forecast.readiness.error = open.error();
     } else if (context.is_socket(**open) &&
-               !check_socket(context.server->sockets, (*open)->socket(), forecast.readiness,
-                             interest)) {
+               !check_socket(context, (*open)->socket(), forecast.readiness, interest)) {
       forecast.due = kNever;
     }
   }
@@ -108,6 +108,11 @@ Outcome<> poll_oneoff(ProcessContext& context, Arguments arguments) {
   VirtualTime returns_at = first;
   if (context.server) {
     charge_for_socket_call(context);
+    if (first > context.now() && context.marks.transaction.holds_replies()) {
+      context.marks.transaction.on_program_blocked();
+      context.is_put_off = true;  // Connections are writable again.
+      return {};
+    }
     if (block_for(context, interest, first)) return {};
     returns_at = context.now();
   } else {

@@ -22,6 +22,9 @@ constexpr Response kReplyTooLarge = TERCET_PROBLEM(
 constexpr Response kReplyCutOff =
     TERCET_PROBLEM(502, "Bad Gateway", "api_error",
                    "The guest took the request, but closed the connection before it had answered.");
+constexpr Response kReplyInTransaction =
+    TERCET_PROBLEM(502, "Bad Gateway", "api_error",
+                   "The guest took the request, but answered before a transaction had ended.");
 
 Response response_of(const ReplyParser& reply) {
   using Stage = ReplyParser::Stage;
@@ -38,7 +41,8 @@ Response response_of(const ReplyParser& reply) {
 void answer(ProcessContext& context, const std::optional<SocketTable::Exchange>& ended) {
   if (!ended) return;
   context.server->glances = 0;
-  context.outside.reply(ended->request, response_of(ended->reply));
+  const bool is_early = context.marks.transaction.has_written();
+  context.outside.reply(ended->request, is_early ? kReplyInTransaction : response_of(ended->reply));
   context.instance.charge(ended->reply.response().headers.size());
 }
 
@@ -111,6 +115,7 @@ Outcome<> send(ProcessContext& context, Arguments arguments, uint64_t count_at) 
   TERCET_TRY(open);
   SocketTable& sockets = context.server->sockets;
   if (!sockets.is_writable(open->socket())) return refuse(files::kBrokenPipe);
+  if (context.marks.transaction.holds_replies() && !open->blocks()) return refuse(files::kAgain);
   const auto buffers = load_buffers(context, arguments, kMaxWrite);
   TERCET_TRY(buffers);
   if (context.puts_off_sending(sockets.reply_size(open->socket()) + buffers->size)) return {};

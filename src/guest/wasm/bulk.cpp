@@ -60,6 +60,7 @@ Outcome memory_grow(Machine& machine, Value* operands, Indices) {
   const uint64_t size = machine.memory_size + static_cast<uint32_t>(operands[0]) * kWasmPageSize;
   if (size > machine.memory_limit()) {
     operands[0] = kRefused;
+    machine.has_refused_growth = true;
     return {};
   }
   operands[0] = machine.memory_size / kWasmPageSize;

@@ -90,6 +90,8 @@ Stop Instance::run(uint64_t limit) {
   return Stop::kLimit;
 }
 
+bool Instance::take_refused_growth() { return std::exchange(machine_->has_refused_growth, false); }
+
 bool Instance::is_in_host_call() const { return machine_->status == Stop::kHostCall; }
 
 void Instance::charge_for_moves() { machine_->charges_for_moves = true; }

@@ -68,6 +68,9 @@ class Instance {
   // Before it first runs: misses cost what they did in format 3. That is saved.
   void use_format3_cache();
 
+  // Whether a memory.grow has been refused since this was last asked. That is not saved.
+  bool take_refused_growth();
+
   bool is_in_host_call() const;
   // After kHostCall. `result` is ignored if the import has none.
   HostCall host_call() const;

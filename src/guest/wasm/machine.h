@@ -112,6 +112,7 @@ struct Machine {
   const Cell* last_step;  // The one that last stopped at a safe point.
   std::unique_ptr<Survey> survey;
 
+  bool has_refused_growth = false;
   bool charges_for_moves = false;
   uint64_t surcharges = 0;
   CacheModel cache;
