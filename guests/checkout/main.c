@@ -85,16 +85,23 @@ static bool is_replay(const tercet_event* result) {
   return tercet_equals(tercet_header(result, "Idempotent-Replayed"), "true");
 }
 
+// These say "not now" or "still at work", and nothing of the card.
+static bool is_undecided(uint32_t status) {
+  return status == 0 || status == 408 || status == 409 || status == 425 || status == 429 ||
+         status >= 500;
+}
+
 static void hear_issuer(const tercet_event* result) {
   Charge** link = &awaiting;
-  while ((*link)->call != result->id) link = &(*link)->next;
+  while (*link && (*link)->call != result->id) link = &(*link)->next;
   Charge* const charge = *link;
+  if (!charge) return;  // An earlier program made that call.
   *link = charge->next;
 
   // An earlier attempt may have been carried out. A refusal of a later one, such as 409 or 422 for
   // a key in use, says nothing of that unless it is a replay.
   const bool is_in_doubt = charge->attempts > 1 && result->status >= 400 && !is_replay(result);
-  const bool unsettled = result->status == 0 || result->status >= 500 || is_in_doubt;
+  const bool unsettled = is_undecided(result->status) || is_in_doubt;
   // A card that has been declined is not tried again and again.
   const bool may_retry = unsettled && result->status != 402 && charge->attempts < max_attempts;
   if (may_retry && ask_issuer(charge)) return;

@@ -114,6 +114,9 @@ Outcome ledger_transfer(Account* from, Account* to, uint64_t amount) {
 Outcome ledger_authorize(Account* account, Account* merchant, uint64_t amount, uint64_t* number) {
   const Outcome outcome = move(&account->balance, &account->held, amount);
   if (outcome != kDone) return outcome;
+  // The oldest makes way. If it is still authorized, it expires.
+  if (last_payment >= payment_capacity)
+    ledger_advance(ledger_payment(last_payment - payment_capacity + 1), kVoided);
   *number = ++last_payment;
   payments[*number % payment_capacity] =
       (Payment){account - accounts, merchant - accounts, amount, kAuthorized};

@@ -92,6 +92,10 @@ PaymentAnswer PaymentsModel::authorize(const Operation& operation) {
   const auto number = static_cast<int64_t>(*oldest_payment_ + payments_.size());
   payments_.push_back({operation});
   if (payments_.size() > payments_kept_) {
+    if (const Payment& oldest = payments_.front(); oldest.state == State::kAuthorized) {
+      accounts_[oldest.terms.subject].held -= oldest.terms.amount;
+      accounts_[oldest.terms.subject].balance += oldest.terms.amount;
+    }
     payments_.pop_front();
     ++*oldest_payment_;
   }

@@ -127,7 +127,7 @@ class CallsThatChangeGateway(ClusterTest):
         for gateway in ("g2", "g1", "g2"):
             self.cluster.run("move", "shop", gateway)
         self.outside.answering.set()
-        self.assertEqual(outcome(), {"outcome": "declined", "issuer_status": 409})
+        self.assertEqual(outcome(), {"outcome": "issuer_failed", "issuer_status": 409})
         self.assertEqual(len(self.keys), 1)
 
     def test_a_gateway_that_is_stopped_stays_until_it_has_handed_its_results_over(self):

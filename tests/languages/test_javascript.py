@@ -301,7 +301,9 @@ class JavaScript(ClusterTest):
         self.cluster.run("upgrade", "app", "--memory-mib=128")  # Room for a reply that is too long.
         for path, said in (("/throw", "SyntaxError"), ("/reject", "rejected later"), ("/huge", "over 16 MiB"),
                            ("/nothing", "must return a Response"), ("/recurse", "Maximum call stack")):
-            self.assertEqual(self.get(path).body, b"Internal Server Error\n")
+            reply = self.get(path)
+            self.assertEqual((reply.status, reply.body),
+                             (502, b"The guest took the request, but failed before it had answered.\n"))
             self.await_log(said)
         self.assertEqual(self.get("/stray").status, 200)
         self.await_log("nobody waits for this")

@@ -63,6 +63,9 @@ class Ledger:
     def _authorize(self, account, merchant, amount):
         self._take(account, amount)
         self._held[account] += amount
+        oldest = len(self._payments) - self._kept + 1
+        if oldest > 0 and self._payments[oldest - 1][0] == "/authorize":
+            self._settle("/void", oldest)
         self._payments.append(("/authorize", account, merchant, amount))
         return {"payment": len(self._payments), "balance": self._balance[account]}
 

@@ -18,7 +18,12 @@ import (
 )
 
 var (
-	partners    = &http.Client{Transport: tercet.Transport, Timeout: 8 * time.Second}
+	partners = &http.Client{
+		Transport: tercet.Transport,
+		Timeout:   8 * time.Second,
+		// A redirect may lead to any page that says 200, which is no approval.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
 	errRepeated = errors.New("the order has a payment already")
 )
 

@@ -23,7 +23,9 @@ function isValid(charge: Partial<Charge> | null): charge is Charge {
 /** Posts a charge to a partner, which says 200 or 402. If this throws, it may have acted. */
 async function ask(partner: string, charge: Charge, key?: string): Promise<boolean> {
   const headers = { "Content-Type": "application/json", ...(key && { "Idempotency-Key": key }) };
-  const { status } = await fetch(partner, { method: "POST", headers, body: JSON.stringify(charge), signal: AbortSignal.timeout(CALL_MS) });
+  // A redirect may lead to any page that says 200, which is no approval.
+  const { status } = await fetch(partner,
+    { method: "POST", headers, body: JSON.stringify(charge), redirect: "manual", signal: AbortSignal.timeout(CALL_MS) });
   if (status !== 200 && status !== 402) throw new Error(`Status ${status}`);
   return status === 200;
 }

@@ -8,6 +8,7 @@ import (
 	"log"
 	"net/http"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -15,7 +16,15 @@ import (
 	"tercet"
 )
 
-var issuer = &http.Client{Transport: tercet.Transport, Timeout: 2 * time.Second}
+var issuer = &http.Client{
+	Transport: tercet.Transport,
+	Timeout:   2 * time.Second,
+	// A redirect may lead to any page that says 200, which is no approval.
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+}
+
+// These say "not now" or "still at work", and nothing of the card.
+var undecided = []int{408, 409, 425, 429}
 
 // Returns the new sum.
 func addToApproved(amount uint64) (sum uint64, err error) {
@@ -52,7 +61,7 @@ func charge(writer http.ResponseWriter, request *http.Request) {
 		if _, err := addToApproved(asked.Amount); err != nil {
 			panic(err)
 		}
-	} else if said/100 == 4 {
+	} else if said/100 == 4 && !slices.Contains(undecided, said) {
 		status, outcome = http.StatusPaymentRequired, "declined"
 	}
 	send(writer, status, map[string]any{"outcome": outcome, "issuer_status": said})

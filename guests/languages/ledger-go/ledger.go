@@ -126,6 +126,10 @@ func (book ledger) authorize(from, merchant, amount uint64) (number uint64, _ *a
 	number = book.count("payments")
 	book.save(keyOf("payment/", number), authorized, from, merchant, amount)
 	if number > book.capacity {
+		// The oldest makes way. If it is still authorized, it expires.
+		if _, _, refused := book.advance(number-book.capacity, voided); refused == nil {
+			payer = book.account(from)
+		}
 		book.Delete(keyOf("payment/", number-book.capacity))
 	}
 	return number, payer, nil

@@ -52,8 +52,12 @@ export class Ledger {
     this.#saveAccount(account, payer);
     const payment = this.count("payments");
     this.tx.put(`payment/${payment}`, `${AUTHORIZED},${account},${merchant},${amount}`);
-    if (payment > this.settings.capacity) this.tx.delete(`payment/${payment - this.settings.capacity}`);
-    return { payment, balance: payer.balance };
+    const oldest = payment - this.settings.capacity;
+    if (oldest <= 0) return { payment, balance: payer.balance };
+    // The oldest makes way. If it is still authorized, it expires.
+    if (this.#load(`payment/${oldest}`)?.[0] === AUTHORIZED) this.void(oldest);
+    this.tx.delete(`payment/${oldest}`);
+    return { payment, balance: this.balance(account).balance };
   }
 
   capture(payment) {

@@ -139,8 +139,13 @@ Outcome store_authorize(uint64_t account, uint64_t merchant, uint64_t amount, ui
   if (outcome != kDone) return outcome;
   CHANGE(kAddPayment, account, merchant, amount, kAuthorized);
   reply[0] = sqlite3_last_insert_rowid(database);
+  if (reply[0] > kept) {
+    // The oldest makes way. If it is still authorized, it expires.
+    uint64_t balances[2];
+    if (store_advance(reply[0] - kept, kVoided, balances) == kDone) check(load(account, &payer));
+    CHANGE(kDropPayment, reply[0] - kept);
+  }
   reply[1] = payer.money[kBalance];
-  if (reply[0] > kept) CHANGE(kDropPayment, reply[0] - kept);
   return kDone;
 }
 

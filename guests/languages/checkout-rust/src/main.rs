@@ -57,7 +57,8 @@ impl Checkout {
         };
         let (status, outcome) = match said {
             200 => (200, "approved"),
-            400..=499 => (402, "declined"),
+            // Those four say "not now" or "still at work", and nothing of the card.
+            400..=499 if !matches!(said, 408 | 409 | 425 | 429) => (402, "declined"),
             _ => (502, "issuer_failed"),
         };
         if status == 200 {

@@ -134,6 +134,10 @@ impl Ledger<'_> {
         let number = self.count("payments");
         self.save(format!("payment/{number}"), &[State::Authorized as u64, payer, merchant, amount]);
         if number > self.settings.capacity {
+            // The oldest makes way. If it is still authorized, it expires.
+            if self.advance(number - self.settings.capacity, State::Voided).is_ok() {
+                account = self.account(payer)?;
+            }
             self.tx.delete(format!("payment/{}", number - self.settings.capacity));
         }
         Ok((number, account.balance))

@@ -135,14 +135,15 @@ TEST(PaymentsSettings, PrintsNumbersOfEveryLength) {
   }
 }
 
-TEST(PaymentsSettings, DropsTheOldestPaymentAndLeavesItsMoneyHeld) {
+TEST(PaymentsSettings, DropsTheOldestPaymentAndReleasesItsMoney) {
   Driver driver("payments");
   const Sent authorize{"/authorize", R"({"account":1,"merchant":2,"amount":1})"};
   for (int i = 0; i < 65'537; ++i) driver.send(authorize);
   driver.run_for(10s);
   EXPECT_EQ(driver.ask({"/void", R"({"payment":1})"}).status, 404);
   EXPECT_EQ(driver.ask({"/void", R"({"payment":2})"}).status, 200);
-  EXPECT_THAT(driver.ask({"/balance/1", "", "", "GET"}).body, HasSubstr("\"held\":65536"));
+  EXPECT_THAT(driver.ask({"/balance/1", "", "", "GET"}).body,
+              HasSubstr("\"balance\":934465,\"held\":65535"));
 }
 
 TEST(PaymentsSettings, ExitsOnABadOneAndSaysWhich) {
