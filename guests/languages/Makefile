@@ -3,10 +3,10 @@ ROOT := $(abspath ../..)
 OUT ?= $(ROOT)/build/languages
 TESTS := $(ROOT)/tests/languages
 
-GUESTS := checkout-go ledger-go ledger-go-large ledger-go-rs256 ledger-go-stock hoarder-go jobs-go notifier-go sdk-go stock-go
+GUESTS := checkout-go ledger-go ledger-go-large ledger-go-rs256 ledger-go-stock hoarder-go jobs-go notifier-go sdk-go stock-go teller-go
 GUESTS += checker-rust checkout-rust ledger-rust sdk-rust stock-rust
 GUESTS += ledger-sqlite
-GUESTS += ledger-hono ledger-js javascript conformance hoarder notifier notifier-rust starting stripe
+GUESTS += ledger-hono ledger-js javascript conformance hoarder notifier notifier-rust starting stripe teller
 GUESTS += crypto-c crypto-go crypto-js crypto-rust tokens-go tokens-js
 GUESTS += json-go json-js scans-go scans-js scans-rust
 GUESTS += acquirer-go acquirer-ts fraud-rust
@@ -33,7 +33,7 @@ $(OUT)/ledger-go-%.wasm: always | $(OUT)
 	cd ledger-go && $(GO_BUILD) -tags $* -o $@ .
 $(OUT)/sdk-go.wasm $(OUT)/stock-go.wasm: $(OUT)/%-go.wasm: always | $(OUT)
 	cd $(TESTS)/servers && $(GO_BUILD) -tags $* -o $@ .
-$(OUT)/hoarder-go.wasm $(OUT)/jobs-go.wasm $(OUT)/notifier-go.wasm: $(OUT)/%-go.wasm: always | $(OUT)
+$(OUT)/hoarder-go.wasm $(OUT)/jobs-go.wasm $(OUT)/notifier-go.wasm $(OUT)/teller-go.wasm: $(OUT)/%-go.wasm: always | $(OUT)
 	cd $(TESTS)/servers && $(GO_BUILD) -o $@ ./$*
 
 # Debian's compiler and Debian's crates, so nothing is fetched.
@@ -85,7 +85,7 @@ $(OUT)/javascript.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) $(TESTS)/javascript/guest.js $@
 $(OUT)/conformance.wasm: $(OUT)/javascript.wasm
 	$(JS_BUILD) $(TESTS)/javascript/conformance/guest.js $@
-$(OUT)/hoarder.wasm $(OUT)/notifier.wasm $(OUT)/starting.wasm $(OUT)/stripe.wasm: $(OUT)/%.wasm: $(OUT)/javascript.wasm
+$(OUT)/hoarder.wasm $(OUT)/notifier.wasm $(OUT)/starting.wasm $(OUT)/stripe.wasm $(OUT)/teller.wasm: $(OUT)/%.wasm: $(OUT)/javascript.wasm
 	$(JS_BUILD) $(TESTS)/javascript/$*.js $@
 $(OUT)/ledger-js.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) ../ledger-js/index.js $@

@@ -39,5 +39,12 @@ class Scans(ClusterTest):
     def test_javascript(self):
         self.check("scans-js")
 
+    def test_rust_sees_what_its_visitor_writes_ahead(self):
+        cluster = self.start(hosts=3)
+        cluster.run("deploy", "books", BUILD / "languages/scans-rust.wasm")
+        for _ in range(2):
+            cluster.insist("books", "POST", "/fill")
+        self.assertEqual(cluster.insist("books", "POST", "/carry").body, b"13 0")
+
     def test_rust(self):
         self.check("scans-rust")

@@ -41,6 +41,7 @@ class StoreReserve {
   // Of a call that may write, by a program that can commit.
   void on_call(FileSystem& files, uint64_t call);
   bool awaits(uint64_t call) const;
+  bool awaits_any() const { return !open_calls_.empty(); }
   // Requires: awaits(call).
   void on_result_delivered(uint64_t call);
   void on_result_read() { is_booking_ = !open_calls_.empty(); }

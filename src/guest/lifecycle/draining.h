@@ -7,7 +7,8 @@
 //
 // Invariants:
 // - The two share one clock and one set of files, and only one of them runs at a time.
-// - They change turns only where no transaction can be open, so transactions stay serial.
+// - Transactions stay serial. The two change turns only where they block, and a transaction that is
+//   open even there does not commit: see OpenTransaction.
 // - Only a program whose whole state is in the store drains: see may_drain().
 #pragma once
 
@@ -18,7 +19,7 @@
 
 namespace tercet::replica {
 
-// Go's runtime polls in the midst of a transaction, but no transaction blocks.
+// Go's runtime polls in the midst of a transaction, but no transaction may block.
 inline bool is_between_transactions(const guest::Process& process) {
   return process.phase() == guest::Phase::kWaiting &&
          (!process.is_server() || process.deadline() > process.now());
@@ -26,14 +27,20 @@ inline bool is_between_transactions(const guest::Process& process) {
 
 // A program that is built for the store may have had nothing to commit yet. The import alone proves
 // nothing, since JavaScript's runtime always has it, but that also always asks to stop.
-inline bool has_yet_to_use_its_store(const guest::Process& process, const GuestSpec& spec) {
-  return spec.calls.value.overlap && process.executable().imports_store_commit &&
+inline bool has_yet_to_use_its_store(const guest::Process& process) {
+  return process.executable().imports_store_commit &&
          process.save_wish() == guest::SaveWish::kNever && process.file_count() == 0 &&
          !process.has_open_files();
 }
 
+// A Go module that does not say where its transactions are could commit a stale one.
+inline bool hides_its_transactions(const guest::Executable& executable) {
+  return executable.imports_check_input && executable.imports_store_commit &&
+         !executable.imports_mark_transaction;
+}
+
 inline bool may_drain(const guest::Process& process, const GuestSpec& spec) {
-  if (has_yet_to_use_its_store(process, spec)) return true;
+  if (spec.calls.value.overlap && has_yet_to_use_its_store(process)) return true;
   const guest::SaveWish wish = process.save_wish();
   return (wish == guest::SaveWish::kNever || wish == guest::SaveWish::kNothingToSave) &&
          process.has_only_a_store();
@@ -55,7 +62,7 @@ struct Draining {
   }
   void on_call(uint64_t number) {
     calls.push_back(number);
-    if (had_requests) last_awaited_call = number;
+    if (awaits_new_calls) last_awaited_call = number;
   }
   bool awaits_results() const {
     return !results.empty() || (!calls.empty() && calls.front() <= last_awaited_call);
@@ -64,18 +71,17 @@ struct Draining {
   Revision revision;     // Under which it runs on.
   uint64_t upgrade = 0;  // That replaced it.
   uint64_t last_request = 0;
-  std::deque<uint64_t> calls;  // Those of its own that are open, in ascending order.
-  // A job that calls for ever must not keep it alive, so later calls are left to the new program.
-  uint64_t last_awaited_call = 0;
-  bool had_requests = false;  // As its last turn began.
+  std::deque<uint64_t> calls;      // Those of its own that are open, in ascending order.
+  uint64_t last_awaited_call = 0;  // Later ones are left to the new program.
+  bool awaits_new_calls = false;   // Before format 5, only if it had requests as its turn began.
   std::deque<guest::GuestEvent> results;
   // By the guest's monotonic clock, so that no pause of the cluster uses them up.
   uint64_t wakes_at = 0;
   uint64_t ends_at = 0;
   VirtualTime turn_changed_at;
 
-  TERCET_FIELDS(revision, upgrade, last_request, calls, last_awaited_call, had_requests, results,
-                wakes_at, ends_at, turn_changed_at)
+  TERCET_FIELDS(revision, upgrade, last_request, calls, last_awaited_call, awaits_new_calls,
+                results, wakes_at, ends_at, turn_changed_at)
 };
 
 }  // namespace tercet::replica

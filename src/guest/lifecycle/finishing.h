@@ -11,10 +11,10 @@ namespace tercet::replica {
 // Requires: `supervisor.is_finishing()`.
 struct Finishing {
   const Supervisor& supervisor;
-  bool has_open_requests;
-  bool awaits_calls;          // Some are open that were made before the order.
+  bool has_open_requests;     // Or other work that must not be cut off.
+  bool awaits_calls;          // Some are open that it waits for until the limit.
   const std::string& vetoed;  // Why the upgrade cannot be tried at all, if so.
-  bool drains;  // It waits for a partner, and may go on doing so beside the new program.
+  bool drains;  // It waits for a partner or a time, and may go on doing so beside the new program.
 
   // When the old program has had all its time.
   VirtualTime end() const;

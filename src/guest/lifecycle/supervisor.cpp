@@ -15,6 +15,14 @@ constexpr size_t kBytesClearedAtOnce = 16 * kPageSize;
 constexpr const char* kMemoryWouldGo =
     "it has served, and has neither saved nor stored anything, so a restart would lose all that it "
     "knows. If its memory may go, give --discard-memory";
+constexpr const char* kMemoryMightMatter =
+    "it has served, and has neither saved nor used the store. Its files may not hold all that it "
+    "knows. If they do, give --restart-on-crash, or for this once --discard-memory";
+
+// Before format 5 a guest with data is never refused.
+const char* explain_loss_of_memory(const guest::Process& process) {
+  return process.has_data() ? kMemoryMightMatter : kMemoryWouldGo;
+}
 
 }  // namespace
 
@@ -249,6 +257,7 @@ void Supervisor::restart() {
   if (draining()) end_draining();
   effects_.on_memory_lost();
   plain_.results = {};
+  plain_.exhaustion = {};
   plain_.is_unused = {format_rules::upgrades_by_stated_steps(effects_.format())};
   process_->charge(cost::kRestart);
   plain_.stage = Stage::kClearing;
@@ -270,6 +279,8 @@ void Supervisor::halt(ByteView reason, VirtualTime at) {
 }
 
 void Supervisor::go_back(VirtualTime at) {
+  const bool lacked_memory = plain_.stage == Stage::kReplaying && process_->marks().lacks_memory &&
+                             format_rules::restarts_exhausted_guests(effects_.format());
   const Result<Bytes> saved =
       savepoint_.replay(std::bind_front(&Supervisor::open_process, this, spec_of_savepoint()));
   const uint64_t suspect = std::exchange(plain_.suspect, 0);
@@ -297,6 +308,12 @@ void Supervisor::go_back(VirtualTime at) {
     return halt(is_back.error().message, at);
   }
   memories_.discard_beyond_guest();
+  if (lacked_memory && spec_.restart_on_crash &&
+      plain_.exhaustion.value.on_undone(memories_.guest->size(), size_t{spec_.memory_mib} << 20)) {
+    effects_.tell_tenant("[tercet: the guest's memory stays full. It starts again on its files.]\n",
+                         at);
+    return restart();
+  }
   plain_.suspect = savepoint_.unnest();
   // With a suspect left, this was a forced upgrade, and the results were taken before that began.
   if (plain_.suspect == 0) plain_.results.value.undo();
@@ -348,13 +365,19 @@ bool Supervisor::takes_result_in_save() const {
          process_->phase() == Phase::kWaiting && plain_.results.value.has_room();
 }
 
-// To have asked to save proves nothing: an SDK may do that for every program. Nor does an empty
-// file.
+// To have asked to save proves nothing: an SDK may do that for every program. Nor does a file,
+// which may be a log. With --restart-on-crash, the tenant has said that the files are enough.
 bool Supervisor::would_lose_memory() const {
   const Order& order = *plain_.order;
-  return !order.is_of_format3() && !order.upgrade.force && !order.terms().discards_memory &&
-         !plain_.is_unused.value && !process_->has_data() &&
-         !has_yet_to_use_its_store(*process_, spec_);
+  if (order.is_of_format3() || order.upgrade.force || order.terms().discards_memory ||
+      plain_.is_unused.value) {
+    return false;
+  }
+  const bool needs_word = format_rules::upgrades_without_guessing(effects_.format());
+  const bool has_word = needs_word && (spec_.restart_on_crash || order.upgrade.to.restart_on_crash);
+  if (!process_->has_data())
+    return !((has_word || spec_.calls.value.overlap) && has_yet_to_use_its_store(*process_));
+  return needs_word && !has_word && !order.has_saved.value && !process_->has_store();
 }
 
 // The process may be in the midst of anything. It is opened again, as from a snapshot.
@@ -372,6 +395,7 @@ void Supervisor::change_settings(VirtualTime at) {
     plain_.replay_settings.value = {spec_.memory_mib, spec_.data_mib, spec_.format, spec_.secrets};
   plain_.revision = plain_.order->upgrade.to;
   spec_ = next;
+  if (draining()) give_old_program_new_secrets();
   set_speed();
   note_interruption();
   end_upgrade(at);
@@ -386,6 +410,11 @@ void Supervisor::refuse_upgrade(std::string why, VirtualTime at) {
 
 bool Supervisor::may_overlap() const {
   const UpgradeTerms& terms = plain_.order->terms();
+  if (format_rules::upgrades_without_guessing(effects_.format()) &&
+      (hides_its_transactions(process_->executable()) ||
+       hides_its_transactions(*executables_.at(plain_.order->upgrade.to.module)))) {
+    return false;
+  }
   return format_rules::drains_old_programs(spec_.format) && !plain_.order->is_of_format3() &&
          !plain_.order->upgrade.force && plain_.order->upgrade.to.calls.value.overlap &&
          terms.done_at == DoneAt::kBlock && may_drain(*process_, spec_);
@@ -398,7 +427,7 @@ void Supervisor::begin_upgrade(VirtualTime at, bool drains) {
   if (draining()) end_draining();
   plain_.order->drains = {drains};
   const bool saves = process_->save_wish() != guest::SaveWish::kNever && !force && !drains;
-  if (!saves && would_lose_memory()) return refuse_upgrade(kMemoryWouldGo, at);
+  if (!saves && would_lose_memory()) return refuse_upgrade(explain_loss_of_memory(*process_), at);
   if (!force && !plain_.order->is_of_format3()) clear_suspect();
   plain_.was_ready = was_ready();
   const uint64_t suspect = std::exchange(plain_.suspect, 0);
@@ -455,7 +484,7 @@ void Supervisor::step_trial(VirtualTime time, VirtualTime horizon, uint64_t limi
   const Phase phase = phase_in_trial();
   process_->jump_to(time);
   if (saves && (phase == Phase::kWaiting || process_->halt_reason() == kCleanExit)) {
-    if (would_lose_memory()) return abort(kMemoryWouldGo);
+    if (would_lose_memory()) return abort(explain_loss_of_memory(*process_));
     plain_.stage = Stage::kClearing;
   } else if (phase == Phase::kWaiting) {
     commit(time);
@@ -486,6 +515,8 @@ void Supervisor::run_in_trial(VirtualTime horizon, uint64_t limit) {
   std::optional<UpgradeStep>& step = plain_.order->step.value;
   if (!step) return;
   const UpgradeStep::HostCall call{process_->take_signal(), process_->file_writes() != writes};
+  if (call.wrote_files && plain_.stage == Stage::kSaving)
+    plain_.order->has_saved = {format_rules::upgrades_without_guessing(effects_.format())};
   const DoneAt done_at = plain_.order->terms().done_at;
   const Result<> goes_on = plain_.stage == Stage::kSaving
                                ? step->follow_save(*process_, done_at, call)
@@ -558,6 +589,7 @@ void Supervisor::commit(VirtualTime at) {
   plain_.stage = Stage::kServing;
   plain_.runs_successor = false;
   plain_.results = {};
+  plain_.exhaustion = {};
   plain_.is_unused = {!plain_.order->is_of_format3()};
   if (plain_.order->upgrade.force) effects_.on_memory_lost();
   end_upgrade(at);
@@ -608,6 +640,13 @@ void Supervisor::begin_draining() {
     return abort("the old program cannot go on: " + opened.error().message);
   }
   draining()->wakes_at = other_process_->deadline_as_uptime();
+  give_old_program_new_secrets();
+}
+
+void Supervisor::give_old_program_new_secrets() {
+  if (!format_rules::upgrades_without_guessing(effects_.format())) return;
+  draining()->revision.secrets = plain_.order->upgrade.to.secrets;
+  other_process_->set_secrets(draining()->revision.secrets.value);
 }
 
 // A request that has stopped only to poll may yet crash, and the old program's turn would make that

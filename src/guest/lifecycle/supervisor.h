@@ -11,6 +11,7 @@
 #include "common/model/clock_setting.h"
 #include "common/spec/data_quota.h"
 #include "guest/lifecycle/draining.h"
+#include "guest/lifecycle/exhaustion.h"
 #include "guest/lifecycle/format3_rehearsal.h"
 #include "guest/lifecycle/format3_upgrade.h"
 #include "guest/lifecycle/savepoint.h"
@@ -62,7 +63,8 @@ class Supervisor {
     Format3Pace pace;
     // The save, and then the start. Empty if the order came before format 4.
     Since<Format::kFourth, std::optional<UpgradeStep>> step;
-    Since<Format::kFourth, bool> drains;  // The old program, if the new one starts.
+    Since<Format::kFourth, bool> drains;    // The old program, if the new one starts.
+    Since<Format::kFifth, bool> has_saved;  // The old program has written to a file in its save.
 
     const UpgradeTerms& terms() const { return upgrade.terms.value; }
     bool is_of_format3() const { return !step.value; }
@@ -72,7 +74,7 @@ class Supervisor {
                  : usual;
     }
 
-    TERCET_FIELDS(upgrade, from, until, failure, pace, step, drains)
+    TERCET_FIELDS(upgrade, from, until, failure, pace, step, drains, has_saved)
   };
   // The settings that can change under a running process, and that a replay must find as they were.
   struct ReplaySettings {
@@ -103,10 +105,11 @@ class Supervisor {
     // Of the savepoint, if they have been changed since.
     Since<Format::kFourth, std::optional<ReplaySettings>> replay_settings;
     Since<Format::kFourth, std::optional<Draining>> draining;
+    Since<Format::kFifth, Exhaustion> exhaustion;
 
     TERCET_FIELDS(stage, suspect, order, is_trial, runs_successor, was_ready, slowdown, cleared,
                   pages_charged, revision, outcome, looks, results, is_unused, replay_settings,
-                  draining)
+                  draining, exhaustion)
   };
   struct State {
     Plain plain;    // First, so that it can be read alone.
@@ -175,6 +178,7 @@ class Supervisor {
   std::unique_ptr<Rehearsal> rehearse(const Rehearsal::StandIns& stand_ins);
   // The engine has sent a reply that the process wrote earlier.
   void clear_suspect() {
+    if (plain_.suspect != 0) plain_.exhaustion.value.on_request_served();
     plain_.suspect = 0;
     plain_.results.value.confirm();
   }
@@ -199,7 +203,8 @@ class Supervisor {
   const std::optional<Draining>& draining() const { return plain_.draining.value; }
   std::optional<Draining>& draining() { return plain_.draining.value; }
   bool is_old_programs_turn() const { return plain_.stage == Stage::kDraining; }
-  // These three require that it serves, and that an old program drains.
+  // These four require that it serves, and that an old program drains.
+  bool old_program_has_work() const { return other_process_->marks().has_work; }
   bool can_give_turn() const;
   void give_turn(VirtualTime at);
   void end_draining();
@@ -230,6 +235,7 @@ class Supervisor {
 
   Result<> open_draining(ByteView saved);
   void begin_draining();
+  void give_old_program_new_secrets();
   void change_turn(Stage stage);
   void step_draining(VirtualTime time, VirtualTime horizon, uint64_t limit);
   void discard_draining_memory();

@@ -21,6 +21,19 @@ bool is_ready_for_upgrade(const guest::Process& process, DoneAt done_at) {
           process.save_wish() >= SaveWish::kEvenAtAPoll);
 }
 
+bool ends_its_own_jobs(const guest::Process& process) {
+  return process.save_wish() == SaveWish::kEvenAtAPoll;
+}
+
+// A program on the bare interface books the results of calls that the last one has left open. The
+// runtimes of Go, Rust and JavaScript drop them.
+bool has_unfinished_work(const guest::Process& process) {
+  const bool has_runtime =
+      process.executable().imports_check_input || process.save_wish() == SaveWish::kNothingToSave;
+  return process.marks().has_work ||
+         (has_runtime && !ends_its_own_jobs(process) && process.reserve().awaits_any());
+}
+
 // One that has saved and polled may be back at its usual work, which the new program will do again.
 Result<> UpgradeStep::follow_save(const guest::Process& process, DoneAt done_at, HostCall call) {
   if (ends_its_own_save(process) || done_at == DoneAt::kExit) {

@@ -51,6 +51,7 @@ class Process {
   const Executable& executable() const { return executable_; }
   SaveWish save_wish() const { return context_.state.saves; }
   const ProgramMarks& marks() const { return context_.marks; }
+  void set_secrets(std::vector<GuestSecret> secrets) { context_.secrets = std::move(secrets); }
   // Whether any of its files has a byte.
   bool has_data() const { return context_.files->nodes().used_blocks() > 0; }
   // As the FileSystem's.

@@ -504,11 +504,14 @@ bool Engine::step_while_busy(VirtualTime time, VirtualTime horizon, uint64_t lim
                            time >= old->turn_changed_at + Draining::kLongestWaitForTurn);
     if (is_over) {
       process().jump_to(time);
+      if (supervisor_.old_program_has_work())
+        tell_tenant("[tercet: the old program has ended with work unfinished.]\n", time);
       supervisor_.end_draining();
       return true;
     }
     if (has_turn) {
-      old->had_requests = requests().has_any_through(old->last_request);
+      old->awaits_new_calls = format_rules::upgrades_without_guessing(format_) ||
+                              requests().has_any_through(old->last_request);
       supervisor_.give_turn(time);
       return true;
     }
@@ -521,11 +524,28 @@ bool Engine::step_while_busy(VirtualTime time, VirtualTime horizon, uint64_t lim
   return true;
 }
 
+Finishing Engine::finishing() const {
+  const bool is_thorough =
+      format_rules::upgrades_without_guessing(format_) && !finishes_as_format3();
+  const bool has_calls = program_calls_through(UINT64_MAX) > 0;
+  const bool has_work = requests().size() > 0 || (is_thorough && has_unfinished_work(process()));
+  const bool can_go_on =
+      has_calls || (is_thorough && has_work && process().deadline_as_uptime() != UINT64_MAX);
+  return {supervisor_, has_work,
+          is_thorough && !ends_its_own_jobs(process()) ? has_calls : awaits_calls(), plain_.refusal,
+          can_go_on && supervisor_.may_overlap()};
+}
+
+bool Engine::gives_timers() const {
+  return !supervisor_.is_old_programs_turn() || !format_rules::upgrades_without_guessing(format_);
+}
+
 VirtualTime Engine::end_of_draining() const {
   const Draining& old = *supervisor_.draining();
   const bool can_wake = !old.calls.empty() || old.wakes_at != UINT64_MAX;
-  if (!old.awaits_results() && !(can_wake && requests().has_any_through(old.last_request)))
-    return process().now();
+  const bool has_work =
+      requests().has_any_through(old.last_request) || supervisor_.old_program_has_work();
+  if (!old.awaits_results() && !(can_wake && has_work)) return process().now();
   return process().time_of_uptime(old.ends_at, plain_.held_clock.value.held_until());
 }
 
@@ -575,7 +595,7 @@ void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
 
   if (old && old->upgrade == outcome.number) {
     old->last_request = requests().last_number();
-    old->had_requests = true;
+    old->awaits_new_calls = true;
     for (const Output& call : plain_.calls.outputs()) {
       if (call.id > plain_.orphaned_calls && call.id <= plain_.calls_before_upgrade &&
           !plain_.agenda.value.outbox.has_call(call.id))

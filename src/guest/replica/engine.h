@@ -91,6 +91,7 @@ class Engine final : private Supervisor::Effects {
   std::optional<uint64_t> call(const Call& call) override;
   void log(ByteView text) override;
   bool is_input_due() override;
+  bool gives_timers() const override;
   bool is_ready_to_draw(size_t bytes) override;
   bool is_ready_for_large_body(size_t bytes) override;
   guest::Draw draw() override;
@@ -150,10 +151,7 @@ class Engine final : private Supervisor::Effects {
   uint64_t open_call(const Call& call, VirtualTime now);
   void pace_calls();
   bool has_input_for_save() const;
-  Finishing finishing() const {
-    return {supervisor_, requests().size() > 0, awaits_calls(), plain_.refusal,
-            program_calls_through(UINT64_MAX) > 0 && supervisor_.may_overlap()};
-  }
+  Finishing finishing() const;
   // While an old program drains, and it is the new one's turn.
   VirtualTime end_of_draining() const;
   VirtualTime next_turn_of_old_program() const;

@@ -21,6 +21,14 @@ async fn handle(rows: &Cell<u32>, pings: &Cell<u32>, request: Request) -> Respon
             })
             .await
         }
+        "/carry" => {
+            tercet::scan("row/99", "", |tx, key, value| {
+                size = value.len();
+                let next = tx.keys("row/99", [key, &[0]].concat()).next();
+                next.map(|next| tx.put(next, [value, b"+"].concat())).is_some()
+            })
+            .await
+        }
         "/purge" => {
             tercet::scan("row/", "row/2", |tx, key, _| {
                 tx.delete(key);

@@ -1,0 +1,82 @@
+// The routes of test_tellers.py.
+package main
+
+import (
+	"fmt"
+	"log"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"tercet"
+)
+
+var (
+	rates   sync.Mutex
+	table   [][]byte
+	garbage []byte
+)
+
+func charge() error {
+	_, err := http.Post(os.Getenv("BANK"), "", nil)
+	return err
+}
+
+func book(meanwhile func() error) error {
+	return tercet.Transact(func(tx *tercet.Tx) error {
+		booked, _ := tx.Get("booked")
+		tx.Put("booked", append(booked, '+'))
+		return meanwhile()
+	})
+}
+
+func nothing() error { return nil }
+
+func route(reply http.ResponseWriter, request *http.Request) {
+	switch request.URL.Path {
+	case "/booked":
+		tercet.Transact(func(tx *tercet.Tx) error { booked, _ := tx.Get("booked"); reply.Write(booked); return nil })
+	case "/book":
+		book(nothing)
+	case "/refresh":
+		rates.Lock()
+		defer rates.Unlock()
+		charge()
+	case "/wait-inside":
+		fmt.Fprint(reply, book(func() error { log.Print("waiting"); rates.Lock(); defer rates.Unlock(); return nil }))
+	case "/call-inside":
+		done := make(chan error)
+		fmt.Fprint(reply, book(func() error { go func() { done <- charge() }(); return <-done }))
+	case "/flush-inside":
+		book(func() error {
+			reply.Header().Set("Content-Length", "0")
+			reply.(http.Flusher).Flush()
+			return os.ErrInvalid
+		})
+	case "/settle":
+		go func() { charge(); charge(); book(nothing) }()
+	case "/report":
+		log.Print("waiting")
+		for booked := []byte{}; len(booked) < 2; time.Sleep(20 * time.Millisecond) {
+			tercet.Transact(func(tx *tercet.Tx) error { booked, _ = tx.Get("booked"); return nil })
+		}
+		token, _ := tercet.Secret("token")
+		reply.Write(token)
+	case "/log":
+		os.WriteFile("/data/log", []byte("a line"), 0o600)
+	case "/keep":
+		for range 40 {
+			table = append(table, make([]byte, 100_000))
+		}
+	case "/litter":
+		for range 100 {
+			garbage = make([]byte, 16_000)
+		}
+	}
+}
+
+func main() {
+	listener, _ := tercet.Listen()
+	log.Fatal(http.Serve(listener, http.HandlerFunc(route)))
+}

@@ -1,0 +1,92 @@
+"""No payment is lost to a transaction that waits, to an upgrade or to garbage."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import BUILD, ClusterTest, Outside, wait_until
+
+
+class Tellers(ClusterTest):
+    def serve(self, guest, *flags):
+        self.charges = []
+        self.pool = self.enterContext(ThreadPoolExecutor())
+        self.bank = self.enterContext(Outside(is_held=lambda *call: self.charges.append(call) or True))
+        self.cluster = self.start(hosts=3)
+        self.cluster.run("deploy", "shop", BUILD / f"languages/{guest}.wasm", *["--listen"] * guest.endswith("go"),
+                         f"--env=BANK={self.bank.origin}/", "--allow-call", self.bank.origin, *flags)
+
+    def ask(self, path):
+        return self.cluster.insist("shop", "POST", path)
+
+    def upgrade(self, *flags, check=True):
+        return self.cluster.run("upgrade", "shop", "--env=RELEASE=2", *flags, check=check)
+
+    def begin_waiting(self, path):
+        reply = self.pool.submit(self.ask, path)
+        wait_until("it waits", lambda: "waiting" in self.cluster.run("logs", "shop").stdout)
+        return reply
+
+    def test_nothing_leaves_from_an_open_go_transaction(self):
+        self.serve("teller-go")
+        self.bank.answering.set()
+        self.assertEqual(self.ask("/flush-inside").status, 502)
+        self.assertIn(b"a transaction must end before a call", self.ask("/call-inside").body)
+        self.assertEqual((self.charges, self.ask("/booked").body), ([], b""))
+
+    def test_a_go_transaction_that_waits_through_an_overlap_does_not_commit(self):
+        self.serve("teller-go", "--overlap")
+        self.ask("/book")
+        self.pool.submit(self.ask, "/refresh")
+        wait_until("the bank is asked", lambda: self.charges)
+        stale = self.begin_waiting("/wait-inside")
+        self.upgrade()
+        for _ in range(2):
+            self.ask("/book")
+        self.bank.answering.set()
+        self.assertIn(b"the transaction waited", stale.result().body)
+        self.assertEqual(self.ask("/booked").body, b"+++")
+
+    def test_a_request_that_only_sleeps_goes_on_beside_the_new_program_with_its_secrets(self):
+        self.serve("teller-go", "--overlap")
+        self.ask("/book")
+        report = self.begin_waiting("/report")
+        self.upgrade()
+        self.cluster.run("secret", "set", "shop", "token", __file__)
+        self.ask("/book")
+        self.assertIn(b"No payment is lost", report.result().body)
+
+    def test_an_upgrade_does_not_drop_the_result_of_a_charge_that_follows_a_reply(self):
+        self.serve("teller-go")
+        self.ask("/book")
+        self.ask("/settle")
+        wait_until("the bank is asked", lambda: self.charges)
+        self.assertRefused(self.upgrade("--time-limit=500ms", check=False), "did not finish")
+        self.bank.answering.set()
+        self.upgrade("--time-limit=60s")
+        self.assertEqual((len(self.charges), self.ask("/booked").body), (2, b"++"))
+
+    def test_an_upgrade_waits_for_a_promise_of_wait_until(self):
+        self.serve("teller")
+        self.ask("/later")
+        self.assertRefused(self.upgrade("--time-limit=500ms", "--discard-memory", check=False), "did not finish")
+        self.ask("/book")
+        self.upgrade()
+        self.assertEqual(self.ask("/booked").body, b"++")
+
+    def test_a_file_is_no_word_that_memory_may_go(self):
+        self.serve("teller-go")
+        self.ask("/log")
+        self.assertRefused(self.upgrade(check=False), "--discard-memory")
+        self.upgrade("--restart-on-crash")
+
+    def test_a_program_with_an_async_timer_does_not_start(self):
+        self.serve("teller")
+        self.assertRefused(self.upgrade("--env=ASYNC=1", check=False), "as it started")
+
+    def test_go_collects_its_garbage_with_half_its_memory_live(self):
+        self.serve("teller-go")
+        self.assertEqual({self.ask(path).status for path in ["/keep"] * 16 + ["/litter"] * 80}, {200})
+
+    def test_a_guest_whose_memory_stays_full_starts_again(self):
+        self.serve("teller-go", "--restart-on-crash", "--memory-mib=48")
+        statuses = [self.ask("/keep").status for _ in range(24)]
+        self.assertEqual(statuses[statuses.index(500):][:9], [500] * 8 + [200])
