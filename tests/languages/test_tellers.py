@@ -59,7 +59,7 @@ class Tellers(ClusterTest):
         self.ask("/book")
         self.ask("/settle")
         wait_until("the bank is asked", lambda: self.charges)
-        self.assertRefused(self.upgrade("--time-limit=500ms", check=False), "did not finish")
+        self.assertRefused(self.upgrade("--time-limit=1s", check=False), "did not finish")
         self.bank.answering.set()
         self.upgrade("--time-limit=60s")
         self.assertEqual((len(self.charges), self.ask("/booked").body), (2, b"++"))
@@ -67,7 +67,7 @@ class Tellers(ClusterTest):
     def test_an_upgrade_waits_for_a_promise_of_wait_until(self):
         self.serve("teller")
         self.ask("/later")
-        self.assertRefused(self.upgrade("--time-limit=500ms", "--discard-memory", check=False), "did not finish")
+        self.assertRefused(self.upgrade("--time-limit=1s", "--discard-memory", check=False), "did not finish")
         self.ask("/book")
         self.upgrade()
         self.assertEqual(self.ask("/booked").body, b"++")
