@@ -72,6 +72,15 @@ class Tellers(ClusterTest):
         self.upgrade()
         self.assertEqual(self.ask("/booked").body, b"++")
 
+    def test_an_upgrade_to_another_module_overlaps_an_open_call(self):
+        self.serve("teller-go", "--overlap")
+        self.ask("/book")
+        refresh = self.pool.submit(self.ask, "/refresh")
+        wait_until("the bank is asked", lambda: self.charges)
+        self.upgrade(BUILD / "languages/checkout-go.wasm")
+        self.bank.answering.set()
+        self.assertEqual(refresh.result().status, 200)
+
     def test_a_file_is_no_word_that_memory_may_go(self):
         self.serve("teller-go")
         self.ask("/log")

@@ -408,11 +408,11 @@ void Supervisor::refuse_upgrade(std::string why, VirtualTime at) {
   end_upgrade(at);
 }
 
+// The new module may have yet to be loaded, so nothing here may depend on it.
 bool Supervisor::may_overlap() const {
   const UpgradeTerms& terms = plain_.order->terms();
   if (format_rules::upgrades_without_guessing(effects_.format()) &&
-      (hides_its_transactions(process_->executable()) ||
-       hides_its_transactions(*executables_.at(plain_.order->upgrade.to.module)))) {
+      hides_its_transactions(process_->executable())) {
     return false;
   }
   return format_rules::drains_old_programs(spec_.format) && !plain_.order->is_of_format3() &&
