@@ -321,3 +321,13 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 - [A test named the winner of a race](a-test-named-the-winner-of-a-race.md): a seat that diverges can be back before its standby is seated.
 - [A test saved a crash that was half undone](a-snapshot-of-a-half-undone-crash.md)
 - [Two seeds in 200,000](two-seeds-in-two-hundred-thousand.md): a clock that went back, and an audit that miscounted.
+
+## Bugs of 7e8ce1c3
+
+- [large-result-gives-clients-each-others-replies](large-result-gives-clients-each-others-replies.md)
+- [burst-of-calls-garbles-approvals](burst-of-calls-garbles-approvals.md)
+- [long-host-name-fails-a-neighbours-payment](long-host-name-fails-a-neighbours-payment.md)
+- [replace-deletes-payments-of-absent-hosts](replace-deletes-payments-of-absent-hosts.md)
+- [guest-is-unarchived-while-one-archiver-is-lost](guest-is-unarchived-while-one-archiver-is-lost.md)
+- [stop-after-a-rebuild-skips-the-archive](stop-after-a-rebuild-skips-the-archive.md)
+- [stop-of-a-quarantined-guest-has-no-fence](stop-of-a-quarantined-guest-has-no-fence.md)
