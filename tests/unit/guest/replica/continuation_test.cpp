@@ -34,6 +34,7 @@ TEST_F(AmidOverlap, TheOldProgramBooksItsChargesAfterTwoContinuations) {
 TEST_F(AmidOverlap, TheOldProgramKeepsTheRestOfItsTimeThoughAnotherUpgradeWaits) {
   shop.order_upgrade(juggler_spec(), shop.now());
   shop.run_for(100s);
+  shop.ask({"/count/0"});  // An export is of the moment of the guest's last step.
   Driver next = shop.successor(1h);
   next.run_for(19s);
   EXPECT_FALSE(next.replica().is_settled());
