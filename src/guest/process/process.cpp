@@ -84,9 +84,12 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
   TERCET_TRY(instance);
   if (format_rules::charges_for_moves(spec.format)) instance->charge_for_moves();
   if (fresh && !format_rules::has_wide_cache(spec.format)) instance->use_format3_cache();
-  MountedFiles mounted([&files, quota = spec.data_mib,
+  MountedFiles mounted([&files, quota = spec.data_mib, format = spec.format,
                         held = past->copier.with_nodes(past->state.descriptors.nodes())] {
-    return files::FileSystem::mount(files, quota, held);
+    auto system = files::FileSystem::mount(files, quota, held);
+    if (system && format_rules::bounds_last_extents(format))
+      (*system)->nodes().bound_last_extents();
+    return system;
   });
   if (!is_brief) TERCET_TRY(mounted.mount());
 
@@ -237,6 +240,10 @@ void Process::carry_on_from(const Process& last) {
   const auto stood = static_cast<int64_t>(context_.state.earlier_uptime - state.earlier_uptime);
   if (stood > 0 && phase() != Phase::kRunning)
     context_.state.deadline = deadline_after(context_.state.deadline, stood);
+  // One that began before a restore must not end late, though virtual time has begun again.
+  if (VirtualTime& deadline = context_.state.deadline;
+      stood < 0 && phase() != Phase::kRunning && deadline != kNever)
+    deadline = std::max(VirtualTime{}, deadline + Duration(stood));
   context_.state.earlier_uptime = state.earlier_uptime;
   context_.uptime_stopped_at = last.context_.uptime_stopped_at;
   context_.state.log_limiter = state.log_limiter;
