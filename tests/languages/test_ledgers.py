@@ -77,7 +77,7 @@ class Ledgers(ClusterTest):
         self.check("ledger-rust")
 
     def test_sqlite(self):
-        self.check("ledger-sqlite")
+        self.check("ledger-sqlite", "--restart-on-crash")
 
     def test_hono(self):
         self.check("ledger-hono")
