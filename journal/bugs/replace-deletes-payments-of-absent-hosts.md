@@ -10,6 +10,6 @@ Found by: a model's outside check of the limits that the documents admit, at 7e8
 
 **Mend.** The exemption is gone.
 
-**Test.** None in the tree yet: only the script shows it. `Refusals` in `tests/cluster/test_restore_steps.py` is in commit 37a83c03, which is not applied.
+**Test.** `tests/cluster/test_restore_steps.py`, `Refusals`.
 
 **Cost.** It needs `--force` there.

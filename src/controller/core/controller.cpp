@@ -42,8 +42,8 @@ Controller::Controller(Context context, ControllerRecord self, std::shared_ptr<D
       election_(context_, mirror_, self_,
                 [this](PulseRecord pulse, Store::Revision term, const std::string& reason) {
                   context_.log("elected leader: " + reason);
-                  leader_ =
-                      std::make_unique<Leader>(context_, mirror_, detector_, memory_, pulse, term);
+                  leader_ = std::make_unique<Leader>(context_, mirror_, detector_, memory_,
+                                                     house_check_, pulse, term);
                   pulse_seen_at_ = context_.loop.now();
                 }),
       timer_(context_.loop.make_timer([this] { tick(); })) {}
@@ -234,17 +234,7 @@ std::vector<std::string> Controller::revoked() const {
 }
 
 void Controller::deploy(Deployment deployment, Done<GuestStatus> done) {
-  if (!takes_command(done)) return;
-  if (leader_->rebuilder().is_under_way()) {
-    return done(refuse(Refusal::Kind::kNotYet,
-                       "the cluster is being rebuilt: try again once `tercet rebuild` has ended"));
-  }
-  if (deployment.spec.archive.value.holds_replies &&
-      !leader_->archivers().can_archive(deployment.spec))
-    return done(refuse(
-        Refusal::Kind::kInvalid,
-        "--archive all needs archivers, and this cluster has none for it: give --archive calls"));
-  leader_->commands().deploy(std::move(deployment), std::move(done));
+  if (takes_command(done)) leader_->commands().deploy(std::move(deployment), std::move(done));
 }
 
 void Controller::restore_from_archive(ArchiveRestore order, Done<GuestStatus> done) {
@@ -271,7 +261,10 @@ void Controller::stop(const std::string& name, const std::optional<std::string>&
 
 void Controller::move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,
                       const Actor& by) {
-  if (takes_command(done)) leader_->commands().move(name, gateway, std::move(done), by);
+  if (!takes_command(done)) return;
+  if (const Outcome<> safe = leader_->commands().guard().check_move(name, gateway); !safe)
+    return done(tl::unexpected(safe.error()));
+  leader_->commands().move(name, gateway, std::move(done), by);
 }
 
 void Controller::force_recovery(const std::string& name, Done<> done, const Actor& by) {
@@ -283,7 +276,11 @@ void Controller::drain(const HostId& host, bool draining, Done<> done, const Act
 }
 
 void Controller::forget(const std::string& node, Done<> done, const Actor& by, bool is_forced) {
-  if (takes_command(done)) leader_->commands().forget(node, std::move(done), by, is_forced);
+  if (!takes_command(done)) return;
+  const Outcome<> safe =
+      leader_->commands().guard().check_node(node, RemovalGuard::Removal::kReversible);
+  if (!safe && !is_forced) return done(safe);
+  leader_->commands().forget(node, std::move(done), by, is_forced);
 }
 
 void Controller::discard(GuestId guest, Done<> done, const Actor& by) {
@@ -296,8 +293,12 @@ void Controller::rebuild(RebuildOrder order, Done<RebuildReport> done) {
   leader_->rebuilder().start_round(std::move(order), std::move(done));
 }
 
-void Controller::revoke(const std::string& node, Done<> done, const Actor& by) {
-  if (takes_command(done)) leader_->commands().revoke(node, std::move(done), by);
+void Controller::revoke(const std::string& node, Done<> done, const Actor& by, bool is_forced) {
+  if (!takes_command(done)) return;
+  const Outcome<> safe =
+      leader_->commands().guard().check_node(node, RemovalGuard::Removal::kFinal);
+  if (!safe && !is_forced) return done(safe);
+  leader_->commands().revoke(node, std::move(done), by);
 }
 
 void Controller::note(Action action, Done<> done, const Actor& by) {

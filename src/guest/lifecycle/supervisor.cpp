@@ -15,6 +15,14 @@ constexpr size_t kBytesClearedAtOnce = 16 * kPageSize;
 constexpr const char* kMemoryWouldGo =
     "it has served, and has neither saved nor stored anything, so a restart would lose all that it "
     "knows. If its memory may go, give --discard-memory";
+constexpr const char* kMemoryMightMatter =
+    "it has served, and has neither saved nor used the store. Its files may not hold all that it "
+    "knows. If they do, give --restart-on-crash, or for this once --discard-memory";
+
+// Before format 5 a guest with data is never refused.
+const char* explain_loss_of_memory(const guest::Process& process) {
+  return process.has_data() ? kMemoryMightMatter : kMemoryWouldGo;
+}
 
 }  // namespace
 
@@ -64,6 +72,38 @@ Supervisor::State Supervisor::state() const {
   return state;
 }
 
+std::optional<Supervisor::Handover> Supervisor::handover() const {
+  TERCET_CHECK(is_serving() && !plain_.order);
+  if (plain_.suspect == 0 && !is_busy()) return std::nullopt;
+  const GuestSpec past = spec_of_savepoint();
+  Handover handover{plain_.suspect,
+                    plain_.results.value,
+                    {past.memory_mib, past.data_mib, past.format, past.secrets}};
+  if (plain_.suspect != 0) handover.savepoint = savepoint_.state();
+  handover.savepoint.journal.ends_at = 0;
+  if (!draining()) return handover;
+  Draining& old = handover.draining.emplace(*draining());
+  old.upgrade = Handover::kUpgrade;
+  old.ends_at -= std::min(old.ends_at, process_->uptime());
+  old.turn_changed_at = {};
+  handover.draining_process = other_process_->save();
+  return handover;
+}
+
+void Supervisor::Handover::add_to(State& state) && {
+  state.plain.suspect = suspect;
+  state.plain.results = {std::move(results)};
+  if (suspect != 0) state.plain.replay_settings = {std::move(replay_settings)};
+  state.savepoint = std::move(savepoint);
+  state.plain.draining = {std::move(draining)};
+  state.draining_process = {std::move(draining_process)};
+}
+
+// As in an outage, the time in between does not use up the old program's limit.
+void Supervisor::finish_handover() {
+  if (draining()) draining()->ends_at += process_->uptime();
+}
+
 void Supervisor::drop_unused_executables() {
   std::erase_if(executables_, [&](const auto& item) {
     const std::string& module = item.first;
@@ -95,13 +135,18 @@ Result<std::unique_ptr<guest::Process>> Supervisor::open_process(const GuestSpec
                                                                  guest::Outside& outside,
                                                                  ByteView saved) {
   TERCET_TRY(memories_.prepare_process(spec));
-  return guest::Process::open(*executables_.at(spec.module), spec, *memories_.guest,
-                              *memories_.files, outside, saved);
+  auto process = guest::Process::open(*executables_.at(spec.module), spec, *memories_.guest,
+                                      *memories_.files, outside, saved);
+  // A refusal in the midst of a log is part of the guest's history. That of a snapshot is not.
+  if (process && process_ && !format_rules::reopens_overfull_files(effects_.format()))
+    TERCET_TRY((*process)->check_quota());
+  return process;
 }
 
 Result<> Supervisor::replace_process(const GuestSpec& spec, ByteView saved, uint64_t culprit) {
   auto process = open_process(spec, effects_, saved);
   TERCET_TRY(process);
+  if (spec.data_mib < spec_.data_mib) TERCET_TRY((*process)->check_quota());
   (*process)->carry_on_from(*process_);
   const auto last = std::exchange(process_, std::move(*process));
   return culprit == 0 ? Result<>() : process_->recover_sockets_from(*last, culprit);
@@ -178,10 +223,12 @@ void Supervisor::bound_savepoint() {
   savepoint_.drop();
 }
 
-void Supervisor::run(VirtualTime horizon, uint64_t limit) {
+bool Supervisor::run(VirtualTime horizon, uint64_t limit) {
   // Only where the guest has stopped by itself, or the slicing would show.
-  if (process_->run(horizon, limit)) bound_savepoint();
+  const bool has_stopped = process_->run(horizon, limit);
+  if (has_stopped) bound_savepoint();
   if (process_->phase() == Phase::kHalted) on_halt();
+  return has_stopped;
 }
 
 void Supervisor::note_result(uint64_t result) {
@@ -249,15 +296,16 @@ void Supervisor::restart() {
   if (draining()) end_draining();
   effects_.on_memory_lost();
   plain_.results = {};
+  plain_.exhaustion = {};
   plain_.is_unused = {format_rules::upgrades_by_stated_steps(effects_.format())};
   process_->charge(cost::kRestart);
   plain_.stage = Stage::kClearing;
 }
 
-void Supervisor::report_halt(ByteView consequence) {
+void Supervisor::report_halt(ByteView consequence, VirtualTime at) {
   effects_.tell_tenant(fmt::format("[tercet: the guest {}. {}]\n{}", process_->halt_reason(),
                                    consequence, process_->stack_trace()),
-                       process_->stopped_at());
+                       at);
 }
 
 // For a server that hoards unread requests, or a replica that has gone wrong and will be outvoted.
@@ -270,6 +318,8 @@ void Supervisor::halt(ByteView reason, VirtualTime at) {
 }
 
 void Supervisor::go_back(VirtualTime at) {
+  const bool lacked_memory = plain_.stage == Stage::kReplaying && process_->marks().lacks_memory &&
+                             format_rules::restarts_exhausted_guests(effects_.format());
   const Result<Bytes> saved =
       savepoint_.replay(std::bind_front(&Supervisor::open_process, this, spec_of_savepoint()));
   const uint64_t suspect = std::exchange(plain_.suspect, 0);
@@ -297,6 +347,12 @@ void Supervisor::go_back(VirtualTime at) {
     return halt(is_back.error().message, at);
   }
   memories_.discard_beyond_guest();
+  if (lacked_memory && spec_.restart_on_crash &&
+      plain_.exhaustion.value.on_undone(memories_.guest->size(), size_t{spec_.memory_mib} << 20)) {
+    effects_.tell_tenant("[tercet: the guest's memory stays full. It starts again on its files.]\n",
+                         at);
+    return restart();
+  }
   plain_.suspect = savepoint_.unnest();
   // With a suspect left, this was a forced upgrade, and the results were taken before that began.
   if (plain_.suspect == 0) plain_.results.value.undo();
@@ -348,13 +404,19 @@ bool Supervisor::takes_result_in_save() const {
          process_->phase() == Phase::kWaiting && plain_.results.value.has_room();
 }
 
-// To have asked to save proves nothing: an SDK may do that for every program. Nor does an empty
-// file.
+// To have asked to save proves nothing: an SDK may do that for every program. Nor does a file,
+// which may be a log. With --restart-on-crash, the tenant has said that the files are enough.
 bool Supervisor::would_lose_memory() const {
   const Order& order = *plain_.order;
-  return !order.is_of_format3() && !order.upgrade.force && !order.terms().discards_memory &&
-         !plain_.is_unused.value && !process_->has_data() &&
-         !has_yet_to_use_its_store(*process_, spec_);
+  if (order.is_of_format3() || order.upgrade.force || order.terms().discards_memory ||
+      plain_.is_unused.value) {
+    return false;
+  }
+  const bool needs_word = format_rules::upgrades_without_guessing(effects_.format());
+  const bool has_word = needs_word && (spec_.restart_on_crash || order.upgrade.to.restart_on_crash);
+  if (!process_->has_data())
+    return !((has_word || spec_.calls.value.overlap) && has_yet_to_use_its_store(*process_));
+  return needs_word && !has_word && !order.has_saved.value && !process_->has_store();
 }
 
 // The process may be in the midst of anything. It is opened again, as from a snapshot.
@@ -372,6 +434,7 @@ void Supervisor::change_settings(VirtualTime at) {
     plain_.replay_settings.value = {spec_.memory_mib, spec_.data_mib, spec_.format, spec_.secrets};
   plain_.revision = plain_.order->upgrade.to;
   spec_ = next;
+  if (draining()) give_old_program_new_secrets();
   set_speed();
   note_interruption();
   end_upgrade(at);
@@ -384,8 +447,13 @@ void Supervisor::refuse_upgrade(std::string why, VirtualTime at) {
   end_upgrade(at);
 }
 
+// The new module may have yet to be loaded, so nothing here may depend on it.
 bool Supervisor::may_overlap() const {
   const UpgradeTerms& terms = plain_.order->terms();
+  if (format_rules::upgrades_without_guessing(effects_.format()) &&
+      hides_its_transactions(process_->executable())) {
+    return false;
+  }
   return format_rules::drains_old_programs(spec_.format) && !plain_.order->is_of_format3() &&
          !plain_.order->upgrade.force && plain_.order->upgrade.to.calls.value.overlap &&
          terms.done_at == DoneAt::kBlock && may_drain(*process_, spec_);
@@ -398,7 +466,7 @@ void Supervisor::begin_upgrade(VirtualTime at, bool drains) {
   if (draining()) end_draining();
   plain_.order->drains = {drains};
   const bool saves = process_->save_wish() != guest::SaveWish::kNever && !force && !drains;
-  if (!saves && would_lose_memory()) return refuse_upgrade(kMemoryWouldGo, at);
+  if (!saves && would_lose_memory()) return refuse_upgrade(explain_loss_of_memory(*process_), at);
   if (!force && !plain_.order->is_of_format3()) clear_suspect();
   plain_.was_ready = was_ready();
   const uint64_t suspect = std::exchange(plain_.suspect, 0);
@@ -455,7 +523,7 @@ void Supervisor::step_trial(VirtualTime time, VirtualTime horizon, uint64_t limi
   const Phase phase = phase_in_trial();
   process_->jump_to(time);
   if (saves && (phase == Phase::kWaiting || process_->halt_reason() == kCleanExit)) {
-    if (would_lose_memory()) return abort(kMemoryWouldGo);
+    if (would_lose_memory()) return abort(explain_loss_of_memory(*process_));
     plain_.stage = Stage::kClearing;
   } else if (phase == Phase::kWaiting) {
     commit(time);
@@ -486,6 +554,8 @@ void Supervisor::run_in_trial(VirtualTime horizon, uint64_t limit) {
   std::optional<UpgradeStep>& step = plain_.order->step.value;
   if (!step) return;
   const UpgradeStep::HostCall call{process_->take_signal(), process_->file_writes() != writes};
+  if (call.wrote_files && plain_.stage == Stage::kSaving)
+    plain_.order->has_saved = {format_rules::upgrades_without_guessing(effects_.format())};
   const DoneAt done_at = plain_.order->terms().done_at;
   const Result<> goes_on = plain_.stage == Stage::kSaving
                                ? step->follow_save(*process_, done_at, call)
@@ -558,6 +628,7 @@ void Supervisor::commit(VirtualTime at) {
   plain_.stage = Stage::kServing;
   plain_.runs_successor = false;
   plain_.results = {};
+  plain_.exhaustion = {};
   plain_.is_unused = {!plain_.order->is_of_format3()};
   if (plain_.order->upgrade.force) effects_.on_memory_lost();
   end_upgrade(at);
@@ -608,6 +679,13 @@ void Supervisor::begin_draining() {
     return abort("the old program cannot go on: " + opened.error().message);
   }
   draining()->wakes_at = other_process_->deadline_as_uptime();
+  give_old_program_new_secrets();
+}
+
+void Supervisor::give_old_program_new_secrets() {
+  if (!format_rules::upgrades_without_guessing(effects_.format())) return;
+  draining()->revision.secrets = plain_.order->upgrade.to.secrets;
+  other_process_->set_secrets(draining()->revision.secrets.value);
 }
 
 // A request that has stopped only to poll may yet crash, and the old program's turn would make that
@@ -652,7 +730,10 @@ void Supervisor::step_draining(VirtualTime time, VirtualTime horizon, uint64_t l
     process_->time_out();
   }
   if (process_->phase() != Phase::kHalted) return;
-  report_halt("That was the old program, whose open requests get 502. The new one goes on.");
+  // No snapshot holds when a program that is asleep last ran.
+  const bool is_late = time >= end && format_rules::ends_draining_on_time(effects_.format());
+  report_halt("That was the old program, whose open requests get 502. The new one goes on.",
+              is_late ? time : process_->stopped_at());
   process_->release_open_files();
   change_turn(Stage::kServing);
   end_draining();

@@ -11,6 +11,7 @@
 #include "common/model/clock_setting.h"
 #include "common/spec/data_quota.h"
 #include "guest/lifecycle/draining.h"
+#include "guest/lifecycle/exhaustion.h"
 #include "guest/lifecycle/format3_rehearsal.h"
 #include "guest/lifecycle/format3_upgrade.h"
 #include "guest/lifecycle/savepoint.h"
@@ -62,7 +63,8 @@ class Supervisor {
     Format3Pace pace;
     // The save, and then the start. Empty if the order came before format 4.
     Since<Format::kFourth, std::optional<UpgradeStep>> step;
-    Since<Format::kFourth, bool> drains;  // The old program, if the new one starts.
+    Since<Format::kFourth, bool> drains;    // The old program, if the new one starts.
+    Since<Format::kFifth, bool> has_saved;  // The old program has written to a file in its save.
 
     const UpgradeTerms& terms() const { return upgrade.terms.value; }
     bool is_of_format3() const { return !step.value; }
@@ -72,7 +74,7 @@ class Supervisor {
                  : usual;
     }
 
-    TERCET_FIELDS(upgrade, from, until, failure, pace, step, drains)
+    TERCET_FIELDS(upgrade, from, until, failure, pace, step, drains, has_saved)
   };
   // The settings that can change under a running process, and that a replay must find as they were.
   struct ReplaySettings {
@@ -103,10 +105,11 @@ class Supervisor {
     // Of the savepoint, if they have been changed since.
     Since<Format::kFourth, std::optional<ReplaySettings>> replay_settings;
     Since<Format::kFourth, std::optional<Draining>> draining;
+    Since<Format::kFifth, Exhaustion> exhaustion;
 
     TERCET_FIELDS(stage, suspect, order, is_trial, runs_successor, was_ready, slowdown, cleared,
                   pages_charged, revision, outcome, looks, results, is_unused, replay_settings,
-                  draining)
+                  draining, exhaustion)
   };
   struct State {
     Plain plain;    // First, so that it can be read alone.
@@ -116,6 +119,34 @@ class Supervisor {
 
     TERCET_FIELDS(plain, process, savepoint, draining_process)
   };
+
+  // What a successor needs beside the process, to undo the request in hand and to let an old
+  // program finish. The processes in it keep their former clocks until carry_on_from() gives them
+  // the new.
+  struct Handover {
+    // A successor counts its upgrades anew, and has the one that replaced the old program behind
+    // it.
+    static constexpr uint64_t kUpgrade = 1;
+
+    uint64_t suspect = 0;
+    TakenResults results;
+    ReplaySettings replay_settings;
+    Savepoint::State savepoint;
+    std::optional<Draining> draining;  // Its `ends_at` is counted from the handover.
+    Bytes draining_process;
+
+    // Requires: `state` has only the process. Call finish_handover() once it is opened.
+    void add_to(State& state) &&;
+
+    TERCET_FIELDS(suspect, results, replay_settings, savepoint, draining, draining_process)
+  };
+  // Empty if the process is all. Requires: it serves, and has no order.
+  std::optional<Handover> handover() const;
+  void finish_handover();
+  // On a copy that is to be handed over: drops an order that waits for an old program to finish.
+  void drop_waiting_order() {
+    if (!has_due_order()) plain_.order.reset();
+  }
 
   // The settings that are in force in that state.
   static GuestSpec spec_in(const Plain& plain, const GuestSpec& spec);
@@ -166,7 +197,7 @@ class Supervisor {
   void give_owed_result() { give_result(plain_.results.value.take_due()); }
   void give_timer_event();
   void time_out();
-  void run(VirtualTime horizon, uint64_t limit);
+  bool run(VirtualTime horizon, uint64_t limit);  // As the Process's.
   // At the end of each call to the outside. For a reply or a call, zero says that it was refused.
   void note_result(uint64_t result);
   // The same for a question, whose answer is no output.
@@ -175,6 +206,7 @@ class Supervisor {
   std::unique_ptr<Rehearsal> rehearse(const Rehearsal::StandIns& stand_ins);
   // The engine has sent a reply that the process wrote earlier.
   void clear_suspect() {
+    if (plain_.suspect != 0) plain_.exhaustion.value.on_request_served();
     plain_.suspect = 0;
     plain_.results.value.confirm();
   }
@@ -199,7 +231,8 @@ class Supervisor {
   const std::optional<Draining>& draining() const { return plain_.draining.value; }
   std::optional<Draining>& draining() { return plain_.draining.value; }
   bool is_old_programs_turn() const { return plain_.stage == Stage::kDraining; }
-  // These three require that it serves, and that an old program drains.
+  // These four require that it serves, and that an old program drains.
+  bool old_program_has_work() const { return other_process_->marks().has_work; }
   bool can_give_turn() const;
   void give_turn(VirtualTime at);
   void end_draining();
@@ -223,13 +256,15 @@ class Supervisor {
   bool has_outgrown_savepoint() const;
   [[gnu::cold]] void on_halt();
   void restart();
-  void report_halt(ByteView consequence);
+  void report_halt(ByteView consequence) { report_halt(consequence, process_->stopped_at()); }
+  void report_halt(ByteView consequence, VirtualTime at);
   void halt(ByteView reason, VirtualTime at);
   void go_back(VirtualTime at);
   void give_up_going_back(ByteView reason, VirtualTime at);
 
   Result<> open_draining(ByteView saved);
   void begin_draining();
+  void give_old_program_new_secrets();
   void change_turn(Stage stage);
   void step_draining(VirtualTime time, VirtualTime horizon, uint64_t limit);
   void discard_draining_memory();

@@ -167,7 +167,10 @@ bool Engine::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outp
   VirtualTime next = next_step();
   for (bool goes_on = true; goes_on && next < horizon && process().instructions() < limit;
        next = next_step()) {
+    const bool must_resume = is_in_mid_step_;
+    const uint64_t runs = runs_of_guest_;
     goes_on = step(next, horizon, limit);
+    TERCET_CHECK(!must_resume || runs_of_guest_ > runs);
   }
   emitter_.free_large_buffer();
   emitter_.collect_in(nullptr);
@@ -175,12 +178,14 @@ bool Engine::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outp
 }
 
 void Engine::skip_to(VirtualTime time) {
+  is_in_mid_step_ = false;
   if (format3_) format3_->extend_inheritance(std::max(0ns, time - process().now()));
   supervisor_.skip_to(time);
   plain_.resumed_at = std::max(plain_.resumed_at, time);
 }
 
 void Engine::hold(const HeldSpan& span) {
+  is_in_mid_step_ = false;
   if (format_rules::marks_held_spans(format_) &&
       plain_.held_clock.value.hold(process(), span, has_call_outside())) {
     supervisor_.note_interruption();
@@ -200,6 +205,7 @@ std::optional<VirtualTime> Engine::oldest_neglected() const {
 }
 
 void Engine::set_clocks(const ClockSetting& clocks, VirtualTime at) {
+  is_in_mid_step_ = false;
   if (format_rules::has_agenda(format_) && clocks.calendar_origin != process().calendar_origin())
     plain_.agenda.value.calendar_set_at = at;
   supervisor_.set_clocks(clocks);
@@ -278,11 +284,16 @@ VirtualTime Engine::braked_until() const {
   if (!format_rules::holds_requests_near_limits(format_) || is_halted())
     return RequestBrake::kNoWait;
   // What a held guest has kept is a backlog too.
-  const VirtualTime oldest =
-      kept().empty() ? inbox_.oldest_time().value_or(VirtualTime{}) : VirtualTime{};
+  const VirtualTime oldest = kept().empty() ? oldest_input_for_brake() : VirtualTime{};
   return plain_.brake.value.until({plain_.calls, limits(), requests().size(),
                                    process().deadline() != kNever, oldest,
                                    plain_.held_clock.value.held_until()});
+}
+
+VirtualTime Engine::oldest_input_for_brake() const {
+  const std::optional<VirtualTime> oldest = inbox_.oldest_time();
+  if (!format_rules::hides_future_inputs(format_)) return oldest.value_or(VirtualTime{});
+  return oldest && *oldest <= process().now() ? *oldest : kNever;
 }
 
 // See guest/files/store_reserve.h.
@@ -364,6 +375,10 @@ void Engine::wake(VirtualTime time) {
   if (is_agendas_turn(time)) [[unlikely]]
     return agenda_.step(time, [&](const Call& webhook) { open_call(webhook, time); });
   if (takes_input_next()) {
+    // The brake has let go. What it has kept waiting goes first, in the next step.
+    if (format_rules::hides_future_inputs(format_) &&
+        (inbox_.next_time() > time || takes_up_kept() || resumes_deferred_request()))
+      return;
     if (gives_notice_of_next_input(time)) [[unlikely]]
       return;
     return takes_requests() ? take_input(time) : take_result_or_set_aside(time);
@@ -377,8 +392,24 @@ void Engine::wake(VirtualTime time) {
   supervisor_.time_out();
 }
 
+VirtualTime Engine::next_interruption() const {
+  VirtualTime next = withheld().empty() ? kNever : withheld().until();
+  if (const HeldClock& clock = plain_.held_clock.value; clock.concerns(process(), process().now()))
+    next = std::min(next, clock.held_until());
+  if (!supervisor_.is_busy()) [[likely]]
+    return next;
+  if (is_closed()) next = std::min(next, finishing().end());
+  if (supervisor_.draining() && format_rules::ends_draining_on_time(format_))
+    next = std::min(next, end_of_draining());
+  return next;
+}
+
 void Engine::run_guest(VirtualTime horizon, uint64_t limit) {
-  supervisor_.run(withheld().empty() ? horizon : std::min(horizon, withheld().until()), limit);
+  ++runs_of_guest_;
+  const VirtualTime interruption = next_interruption();
+  const bool has_stopped = supervisor_.run(std::min(horizon, interruption), limit);
+  is_in_mid_step_ = !has_stopped && process().now() < interruption && !finishes_as_format3() &&
+                    format_rules::ends_draining_on_time(format_);
   if (process().phase() == Phase::kRunning || finishes_as_format3()) return;
   agenda_.on_guest_stopped();
   const VirtualTime deadline = process().deadline();
@@ -387,7 +418,12 @@ void Engine::run_guest(VirtualTime horizon, uint64_t limit) {
   if (format3_) format3_->on_waiting();
 }
 
+bool Engine::may_see_next_input(VirtualTime now) const {
+  return inbox_.next_time() <= now || !format_rules::hides_future_inputs(format_);
+}
+
 void Engine::take_result_or_set_aside(VirtualTime now) {
+  TERCET_CHECK(may_see_next_input(now));
   if (!std::get_if<ClientInput>(inbox_.peek())) return take_input(now);
   if (format3_ && batch_of(inbox_.next_id()) != kImportedBatch) format3_->note_new_input(now);
   process().charge(cost::kInput);
@@ -424,6 +460,42 @@ ExportedCore Engine::export_core(VirtualTime keeps_calls_from,
   return core;
 }
 
+ExportedCore Engine::export_core_for_successor(VirtualTime keeps_calls_from) {
+  TERCET_CHECK(can_hand_over());
+  auto handover = format_rules::exports_lifecycle(format_) ? supervisor_.handover() : std::nullopt;
+  if (!handover) return export_core(keeps_calls_from, {});
+  ExportedLifecycle lifecycle{format_, std::move(*handover),
+                              std::exchange(replier_.withheld(), {})};
+  lifecycle.withheld.count_from(process().now());
+  ExportedCore core = export_core(keeps_calls_from, {});
+  core.lifecycle = std::move(lifecycle);
+  return core;
+}
+
+bool Engine::can_hand_over() const {
+  if (replier_.has_answers_due()) return false;
+  if (!format_rules::exports_lifecycle(format_)) return !supervisor_.is_busy();
+  return supervisor_.is_serving() && !supervisor_.plain().order;
+}
+
+// It takes no step more than it must: a call that it makes ends as unknown, though it never left.
+bool Engine::prepare_handover() {
+  const bool exports_lifecycle = format_rules::exports_lifecycle(format_);
+  if (!exports_lifecycle) std::ignore = is_about_to_crash();
+  if (exports_lifecycle) supervisor_.drop_waiting_order();
+  std::vector<Output> ignored;
+  emitter_.collect_in(&ignored);
+  // An upgrade and the undoing of a crash both have limits that are far shorter.
+  const VirtualTime limit = std::min(next_step(), kNever - 1h) + 1h;
+  for (; !can_hand_over() && next_step() < limit; ignored.clear()) {
+    if (supervisor_.draining() && !exports_lifecycle) supervisor_.draining()->ends_at = 0;
+    step(next_step(), limit, UINT64_MAX);
+    if (memories_.files->has_cold_pages()) memories_.files->cold().trim();
+  }
+  emitter_.collect_in(nullptr);
+  return can_hand_over();
+}
+
 bool Engine::is_about_to_crash() {
   constexpr uint64_t kInstructionsTried = 20'000'000;
   const uint64_t suspect = supervisor_.plain().suspect;
@@ -447,6 +519,7 @@ bool Engine::is_about_to_crash() {
 Result<> Engine::finish_import() {
   if (is_halted() != (process().phase() == Phase::kHalted)) return fail("it is halted, and is not");
   TERCET_TRY(process().check_import());
+  supervisor_.finish_handover();
   keys_.raise_format(format_, process().now());
   if (is_halted() && process().halt_reason() != kCleanExit) {
     plain_.log.add(fmt::format("[tercet: before its backup, the guest {}.]\n{}",
@@ -463,6 +536,7 @@ void Engine::upgrade(Upgrade upgrade, VirtualTime at, const Result<>& fits) {
   const bool is_early = upgrades_by_stated_steps(upgrade.to.format) &&
                         !upgrades_by_stated_steps(format_) && !upgrade.force;
   if (!supervisor_.order(std::move(upgrade), at)) return;
+  is_in_mid_step_ = false;
   if (format3_) format3_->on_new_program();
   plain_.calls_before_upgrade = plain_.calls.last_number();
   const Result<> allowed =
@@ -503,11 +577,14 @@ bool Engine::step_while_busy(VirtualTime time, VirtualTime horizon, uint64_t lim
                            time >= old->turn_changed_at + Draining::kLongestWaitForTurn);
     if (is_over) {
       process().jump_to(time);
+      if (supervisor_.old_program_has_work())
+        tell_tenant("[tercet: the old program has ended with work unfinished.]\n", time);
       supervisor_.end_draining();
       return true;
     }
     if (has_turn) {
-      old->had_requests = requests().has_any_through(old->last_request);
+      old->awaits_new_calls = format_rules::upgrades_without_guessing(format_) ||
+                              requests().has_any_through(old->last_request);
       supervisor_.give_turn(time);
       return true;
     }
@@ -515,16 +592,33 @@ bool Engine::step_while_busy(VirtualTime time, VirtualTime horizon, uint64_t lim
   if (supervisor_.owes_results() && process().phase() == Phase::kWaiting) {
     supervisor_.give_owed_result();
   } else if (next_step_of_serving() <= time) {
-    serve(time, is_closed() ? std::min(horizon, finishing().end()) : horizon, limit);
+    serve(time, horizon, limit);
   }
   return true;
+}
+
+Finishing Engine::finishing() const {
+  const bool is_thorough =
+      format_rules::upgrades_without_guessing(format_) && !finishes_as_format3();
+  const bool has_calls = program_calls_through(UINT64_MAX) > 0;
+  const bool has_work = requests().size() > 0 || (is_thorough && has_unfinished_work(process()));
+  const bool can_go_on =
+      has_calls || (is_thorough && has_work && process().deadline_as_uptime() != UINT64_MAX);
+  return {supervisor_, has_work,
+          is_thorough && !ends_its_own_jobs(process()) ? has_calls : awaits_calls(), plain_.refusal,
+          can_go_on && supervisor_.may_overlap()};
+}
+
+bool Engine::gives_timers() const {
+  return !supervisor_.is_old_programs_turn() || !format_rules::upgrades_without_guessing(format_);
 }
 
 VirtualTime Engine::end_of_draining() const {
   const Draining& old = *supervisor_.draining();
   const bool can_wake = !old.calls.empty() || old.wakes_at != UINT64_MAX;
-  if (!old.awaits_results() && !(can_wake && requests().has_any_through(old.last_request)))
-    return process().now();
+  const bool has_work =
+      requests().has_any_through(old.last_request) || supervisor_.old_program_has_work();
+  if (!old.awaits_results() && !(can_wake && has_work)) return process().now();
   return process().time_of_uptime(old.ends_at, plain_.held_clock.value.held_until());
 }
 
@@ -574,7 +668,7 @@ void Engine::on_upgrade_ended(const UpgradeOutcome& outcome, VirtualTime at) {
 
   if (old && old->upgrade == outcome.number) {
     old->last_request = requests().last_number();
-    old->had_requests = true;
+    old->awaits_new_calls = true;
     for (const Output& call : plain_.calls.outputs()) {
       if (call.id > plain_.orphaned_calls && call.id <= plain_.calls_before_upgrade &&
           !plain_.agenda.value.outbox.has_call(call.id))
@@ -630,6 +724,7 @@ void Engine::look_ahead() {
 }
 
 void Engine::take_input(VirtualTime now) {
+  TERCET_CHECK(may_see_next_input(now));
   drop_stale_upload();
   std::optional<Key> key = next_key_;
   auto taken = inbox_.take();

@@ -3,6 +3,11 @@
 //
 // It moves in steps, each of which begins at next_step() and is carried out whole. A horizon or a
 // budget only decides whether the next step is taken yet, so neither leaves a trace in the state.
+// Two invariants keep that so, and both are asserted:
+// - No step sees an input before its time. One host has it seconds earlier than another.
+// - Whatever interrupts a running guest is listed in next_interruption(). Anything else would
+// happen
+//   wherever a host's slice has ended.
 #pragma once
 
 #include <memory>
@@ -74,11 +79,11 @@ class Engine final : private Supervisor::Effects {
   // Only while the supervisor is not busy. Replies that are withheld are remembered, and not sent.
   ExportedCore export_core(VirtualTime keeps_calls_from,
                            std::optional<TimerWork::Forecast> forecast);
+  // Only after prepare_handover().
+  ExportedCore export_core_for_successor(VirtualTime keeps_calls_from);
   // As Replica's.
   bool is_about_to_crash();
-  void give_up_draining() {
-    if (supervisor_.draining()) supervisor_.draining()->ends_at = 0;
-  }
+  bool prepare_handover();
   // Once it has been opened from import_core(). It refuses what only an engine can judge.
   Result<> finish_import();
 
@@ -91,6 +96,7 @@ class Engine final : private Supervisor::Effects {
   std::optional<uint64_t> call(const Call& call) override;
   void log(ByteView text) override;
   bool is_input_due() override;
+  bool gives_timers() const override;
   bool is_ready_to_draw(size_t bytes) override;
   bool is_ready_for_large_body(size_t bytes) override;
   guest::Draw draw() override;
@@ -112,6 +118,8 @@ class Engine final : private Supervisor::Effects {
   void begin_request(const Format3Streams::Stream& stream, VirtualTime now);
   bool has_input_in_time() const;
   bool keeps_reserve_for_open_calls() const;
+  bool may_see_next_input(VirtualTime now) const;
+  VirtualTime oldest_input_for_brake() const;
   VirtualTime braked_until() const;
   bool is_braked() const {
     const VirtualTime until = braked_until();
@@ -139,6 +147,7 @@ class Engine final : private Supervisor::Effects {
   bool finishes_as_format3() const {
     return is_closed() && supervisor_.plain().order->is_of_format3();
   }
+  bool can_hand_over() const;
   bool awaits_calls() const { return program_calls_through(plain_.calls_before_upgrade) > 0; }
   // How many of the open calls up to that one are not webhooks.
   size_t program_calls_through(uint64_t call) const {
@@ -150,15 +159,14 @@ class Engine final : private Supervisor::Effects {
   uint64_t open_call(const Call& call, VirtualTime now);
   void pace_calls();
   bool has_input_for_save() const;
-  Finishing finishing() const {
-    return {supervisor_, requests().size() > 0, awaits_calls(), plain_.refusal,
-            program_calls_through(UINT64_MAX) > 0 && supervisor_.may_overlap()};
-  }
+  Finishing finishing() const;
   // While an old program drains, and it is the new one's turn.
   VirtualTime end_of_draining() const;
   VirtualTime next_turn_of_old_program() const;
   void conclude_finishing(VirtualTime time);
   void wake(VirtualTime time);
+  // While the guest runs: when the engine must next take a step of its own.
+  VirtualTime next_interruption() const;
   void run_guest(VirtualTime horizon, uint64_t limit);
   // Calls `keep` with each Inbox::Batch that this batch has, once its piece is joined.
   void join_pieces(Index batch, VirtualTime time, SharedBytes inputs, auto keep);
@@ -194,6 +202,11 @@ class Engine final : private Supervisor::Effects {
 
   std::optional<Key> next_key_;  // Of the input that is next in the inbox, if it has one.
   Memories& memories_;
+
+  // Not replicated, and only for an assertion. Just a horizon or a budget has stopped the guest,
+  // and the log has not stepped in since, so the next step must run it on.
+  bool is_in_mid_step_ = false;
+  uint64_t runs_of_guest_ = 0;
 };
 
 }  // namespace tercet::replica

@@ -8,9 +8,14 @@
 
 namespace tercet::replica {
 
+struct ExportOptions {
+  bool consuming = false;
+  bool names_cold_root = false;
+  bool is_bounded = true;  // By what a backup's file may hold.
+};
 // See Replica::export_state().
-std::optional<Bytes> write_export(Engine& engine, const Memories& memories, bool consuming,
-                                  bool names_cold_root, ExportedCore core);
+std::optional<Bytes> write_export(Engine& engine, const Memories& memories, ExportOptions options,
+                                  ExportedCore core);
 
 // The oldest format that a guest may have which starts from `state`. An older one would not know
 // its keys' credentials or its timers' secret, and would drop the requests of a held guest.
@@ -21,6 +26,12 @@ Bytes key_seed_of_export(ByteView state);
 cold::PageHash cold_root_of_export(ByteView state);
 // The numbers of the calls for which it has no result.
 std::vector<uint64_t> unanswered_calls_of_export(ByteView state);
+
+// Whether the guest starts from a replay of its own log. It keeps its settings, so a refusal would
+// be for good, and only absolute bounds apply. A file may be forged, or be given lower limits.
+inline bool is_from_an_archiver(const GuestSpec& spec) {
+  return spec.archive.value.origin_source.has_value();
+}
 
 // Fills `memories`, which must be new, and returns a core for Engine::open(). `state` may be
 // hostile. What only the module can judge is left to Engine::finish_import().
