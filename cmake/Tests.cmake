@@ -46,13 +46,15 @@ function(tercet_unit_test name)
   endif()
 endfunction()
 
-# tercet_test_in_oldest_format(NAME SHARDS) runs NAME_test once more, with its guests in the oldest
+# tercet_test_in_older_formats(NAME SHARDS) runs NAME_test again, with its guests in each older
 # format that runs. See tests/support/tested_format.h.
-function(tercet_test_in_oldest_format name shards)
-  tercet_shards(oldest-format.${name} ${name}_test ${shards} compute)
-  get_directory_property(tests TESTS)
-  list(FILTER tests INCLUDE REGEX ^oldest-format)
-  set_property(TEST ${tests} APPEND PROPERTY ENVIRONMENT TERCET_TEST_OLDEST_FORMAT=1)
+function(tercet_test_in_older_formats name shards)
+  foreach(format 3 4)
+    tercet_shards(format${format}.${name} ${name}_test ${shards} compute)
+    get_directory_property(tests TESTS)
+    list(FILTER tests INCLUDE REGEX ^format${format})
+    set_property(TEST ${tests} APPEND PROPERTY ENVIRONMENT TERCET_TEST_FORMAT=${format})
+  endforeach()
 endfunction()
 
 # tercet_python_tests(PREFIX [PYTHON INTERPRETER]) adds the cases of the current folder's test_*.py

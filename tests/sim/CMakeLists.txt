@@ -47,7 +47,7 @@ add_test(NAME sim.seeds COMMAND simulate --seeds 2220 --probes)
 foreach(story noisy-neighbour-calls learner-stalls learners-unreachable
               wrong-calendar all-calendars-wrong etcd-restored etcd-lost many-tenants
               upgrades new-settings upgrade-outlives upgrades-unheard restores
-              new-format hostile-host hostile-host-in-recovery damaged-log
+              new-format new-format-after-4 hostile-host hostile-host-in-recovery damaged-log
               upgrade-old-disk held forced
               one-slow-host slow-replicas same-slips same-slips-with-a-straggler same-refusals
               passing-queue ladder-outlives noisy-standby large-guest-fails-over)

@@ -710,7 +710,14 @@ constexpr std::array kStories = {
     Story{"wrong-calendar", 0, one_wrong_calendar},
     Story{"all-calendars-wrong", 0, all_calendars_wrong},
     Story{"upgrades", 0, upgrades_among_faults},
-    Story{"new-format", 0, new_format_among_faults},
+    Story{"new-format", 0,
+          [](uint64_t seed, bool tracing) {
+            return new_format_among_faults(Format::kThird, seed, tracing);
+          }},
+    Story{"new-format-after-4", 0,
+          [](uint64_t seed, bool tracing) {
+            return new_format_among_faults(Format::kFourth, seed, tracing);
+          }},
     Story{"new-settings", 0, new_settings_among_faults},
     Story{"upgrade-outlives", 0, upgrade_outlives_gateway},
     Story{"upgrades-unheard", 0, upgrades_unheard},

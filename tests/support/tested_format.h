@@ -1,14 +1,16 @@
-// Tests that hold in every format run twice: in the newest, and in the oldest.
+// Tests that hold in every format run once in each.
 #pragma once
 
 #include <cstdlib>
+#include <string>
 
 #include "common/base/format.h"
 
 namespace tercet::test {
 
 inline Format tested_format() {
-  return std::getenv("TERCET_TEST_OLDEST_FORMAT") ? kOldestFormat : Format{known_formats().newest};
+  const char* const older = std::getenv("TERCET_TEST_FORMAT");
+  return static_cast<Format>(older ? std::stoi(older) : known_formats().newest);
 }
 
 }  // namespace tercet::test

@@ -1,4 +1,4 @@
 tercet_unit_test(gateway tercet::gateway::core tercet::host::core tercet::fakes)
 add_dependencies(gateway_test guests hello_wasm mortal_wasm)
 target_compile_definitions(gateway_test PRIVATE BUILD_FOLDER="${PROJECT_BINARY_DIR}")
-tercet_test_in_oldest_format(gateway 4)
+tercet_test_in_older_formats(gateway 4)

@@ -20,7 +20,7 @@ tercet_guest(signaller server.c FLAGS -DSIGNALS)
 tercet_guest(driven_notifier ../../../cluster/guests/notifier.c)
 add_dependencies(replica_test signaller_wasm driven_notifier_wasm)
 
-tercet_test_in_oldest_format(replica 4)
+tercet_test_in_older_formats(replica 4)
 
 tercet_shards(machine-code.replica replica_test 4 compute)
 get_directory_property(tests TESTS)
