@@ -33,9 +33,10 @@ inline bool has_yet_to_use_its_store(const guest::Process& process) {
          !process.has_open_files();
 }
 
-// A Go module that does not say where its transactions are could commit a stale one.
-inline bool hides_its_transactions(const guest::Executable& executable) {
-  return executable.imports_check_input && executable.imports_store_commit &&
+// A Go server that does not say where its transactions are could commit a stale one.
+inline bool hides_its_transactions(const guest::Process& process) {
+  const guest::Executable& executable = process.executable();
+  return process.is_server() && executable.imports_check_input && executable.imports_store_commit &&
          !executable.imports_mark_transaction;
 }
 

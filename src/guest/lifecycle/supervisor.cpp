@@ -451,7 +451,7 @@ void Supervisor::refuse_upgrade(std::string why, VirtualTime at) {
 bool Supervisor::may_overlap() const {
   const UpgradeTerms& terms = plain_.order->terms();
   if (format_rules::upgrades_without_guessing(effects_.format()) &&
-      hides_its_transactions(process_->executable())) {
+      hides_its_transactions(*process_)) {
     return false;
   }
   return format_rules::drains_old_programs(spec_.format) && !plain_.order->is_of_format3() &&

@@ -6,8 +6,7 @@
 // Two invariants keep that so, and both are asserted:
 // - No step sees an input before its time. One host has it seconds earlier than another.
 // - Whatever interrupts a running guest is listed in next_interruption(). Anything else would
-// happen
-//   wherever a host's slice has ended.
+//   happen wherever a host's slice has ended.
 #pragma once
 
 #include <memory>
