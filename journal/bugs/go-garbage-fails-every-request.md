@@ -12,4 +12,4 @@ Found by: a model's outside check of a tenant's work with the SDKs, at 7e8ce1c3.
 
 **Test.** `test_go_collects_its_garbage_with_half_its_memory_live` and `test_a_guest_whose_memory_stays_full_starts_again`
 
-**Cost.** Go collects more often near the limit. A restart gives open requests 502.
+**Cost.** Go collects more often near the limit.

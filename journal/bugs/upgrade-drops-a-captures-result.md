@@ -12,4 +12,4 @@ Found by: a model's outside check of a tenant's work with the SDKs, at 7e8ce1c3.
 
 **Test.** `test_an_upgrade_does_not_drop_the_result_of_a_charge_that_follows_a_reply` and `test_an_upgrade_waits_for_a_promise_of_wait_until`
 
-**Cost.** A job that always has a call open holds an upgrade to its limit, or an old program for 120 s. It needs format 5.
+**Cost.** A job that always has a call open holds an upgrade for four more calls. If those may write and its SDK would drop their results, the upgrade is refused. It needs format 5.

@@ -15,6 +15,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "guest/lifecycle/call_chains.h"
 #include "guest/process/process.h"
 
 namespace tercet::replica {
@@ -80,9 +81,12 @@ struct Draining {
   uint64_t wakes_at = 0;
   uint64_t ends_at = 0;
   VirtualTime turn_changed_at;
+  Since<Format::kFifth, uint64_t>
+      turn_ends_at;  // Likewise. Zero if the turn began before format 5.
+  Since<Format::kFifth, CallChains> chains;
 
   TERCET_FIELDS(revision, upgrade, last_request, calls, last_awaited_call, awaits_new_calls,
-                results, wakes_at, ends_at, turn_changed_at)
+                results, wakes_at, ends_at, turn_changed_at, turn_ends_at, chains)
 };
 
 }  // namespace tercet::replica

@@ -1,5 +1,6 @@
 #include "guest/lifecycle/supervisor.h"
 
+#include "common/base/codec.h"
 #include "common/base/format_rules.h"
 #include "common/base/probe.h"
 #include "common/spec/ladder.h"
@@ -16,8 +17,12 @@ constexpr const char* kMemoryWouldGo =
     "it has served, and has neither saved nor stored anything, so a restart would lose all that it "
     "knows. If its memory may go, give --discard-memory";
 constexpr const char* kMemoryMightMatter =
-    "it has served, and has neither saved nor used the store. Its files may not hold all that it "
+    "it has served, and has neither saved nor put a key in the store. Its files may not hold all "
+    "that it "
     "knows. If they do, give --restart-on-crash, or for this once --discard-memory";
+constexpr const char* kCallWouldBeDropped =
+    "the old program had saved with a call still open, whose result would be lost. --time-limit "
+    "gives it longer, and --force gives that up";
 
 // Before format 5 a guest with data is never refused.
 const char* explain_loss_of_memory(const guest::Process& process) {
@@ -252,6 +257,7 @@ void Supervisor::skip_to(VirtualTime time) {
     const Duration skipped = time - process_->now();
     draining()->ends_at += skipped.count();
     draining()->turn_changed_at += skipped;
+    if (uint64_t& end = draining()->turn_ends_at.value) end += skipped.count();
   }
   process_->jump_to(time);
   note_interruption();
@@ -302,6 +308,12 @@ void Supervisor::restart() {
   plain_.stage = Stage::kClearing;
 }
 
+// Just after undoing a request: whether a restart would cost no other work.
+bool Supervisor::has_only_the_culprit() const {
+  return effects_.open_requests() <= 1 && !effects_.has_unbooked_call() &&
+         !process_->marks().has_work && !draining() && plain_.results.value.empty();
+}
+
 void Supervisor::report_halt(ByteView consequence, VirtualTime at) {
   effects_.tell_tenant(fmt::format("[tercet: the guest {}. {}]\n{}", process_->halt_reason(),
                                    consequence, process_->stack_trace()),
@@ -331,7 +343,7 @@ void Supervisor::go_back(VirtualTime at) {
   set_speed();
   if (stage == Stage::kUndoing) {
     TERCET_PROBE("replica: undid an upgrade");
-    discard_draining_memory();
+    if (!draining()) discard_draining_memory();
     process_->charge(cost::kKeptPage * plain_.pages_charged);
     end_upgrade(at);
   } else {
@@ -348,7 +360,8 @@ void Supervisor::go_back(VirtualTime at) {
   }
   memories_.discard_beyond_guest();
   if (lacked_memory && spec_.restart_on_crash &&
-      plain_.exhaustion.value.on_undone(memories_.guest->size(), size_t{spec_.memory_mib} << 20)) {
+      plain_.exhaustion.value.on_undone(memories_.guest->size(), size_t{spec_.memory_mib} << 20) &&
+      has_only_the_culprit()) {
     effects_.tell_tenant("[tercet: the guest's memory stays full. It starts again on its files.]\n",
                          at);
     return restart();
@@ -416,7 +429,10 @@ bool Supervisor::would_lose_memory() const {
   const bool has_word = needs_word && (spec_.restart_on_crash || order.upgrade.to.restart_on_crash);
   if (!process_->has_data())
     return !((has_word || spec_.calls.value.overlap) && has_yet_to_use_its_store(*process_));
-  return needs_word && !has_word && !order.has_saved.value && !process_->has_store();
+  // Timers and webhooks make a store too.
+  const bool uses_store =
+      spec_.calls.value.overlap ? process_->has_store() : process_->has_put_a_key();
+  return needs_word && !has_word && !order.has_saved.value && !uses_store;
 }
 
 // The process may be in the midst of anything. It is opened again, as from a snapshot.
@@ -463,7 +479,7 @@ void Supervisor::begin_upgrade(VirtualTime at, bool drains) {
   TERCET_CHECK(is_finishing());
   if (plain_.order->terms().keeps_running) return change_settings(at);
   const bool force = plain_.order->upgrade.force;
-  if (draining()) end_draining();
+  if (draining() && !format_rules::upgrades_without_guessing(effects_.format())) end_draining();
   plain_.order->drains = {drains};
   const bool saves = process_->save_wish() != guest::SaveWish::kNever && !force && !drains;
   if (!saves && would_lose_memory()) return refuse_upgrade(explain_loss_of_memory(*process_), at);
@@ -497,8 +513,7 @@ Phase Supervisor::phase_in_trial() const {
 
 VirtualTime Supervisor::next_step() const {
   if (is_old_programs_turn() && process_->phase() == Phase::kSleeping) {
-    return std::max(process_->now(), std::min(process_->deadline(), draining()->turn_changed_at +
-                                                                        Draining::kLongestTurn));
+    return std::max(process_->now(), std::min(process_->deadline(), end_of_turn()));
   }
   const bool runs = plain_.stage == Stage::kSaving || plain_.stage == Stage::kStarting;
   if (!runs || phase_in_trial() != Phase::kSleeping) return process_->now();
@@ -524,6 +539,9 @@ void Supervisor::step_trial(VirtualTime time, VirtualTime horizon, uint64_t limi
   process_->jump_to(time);
   if (saves && (phase == Phase::kWaiting || process_->halt_reason() == kCleanExit)) {
     if (would_lose_memory()) return abort(explain_loss_of_memory(*process_));
+    if (format_rules::upgrades_without_guessing(effects_.format()) &&
+        must_book_its_calls(*process_) && effects_.has_unbooked_call())
+      return abort(kCallWouldBeDropped);
     plain_.stage = Stage::kClearing;
   } else if (phase == Phase::kWaiting) {
     commit(time);
@@ -616,6 +634,7 @@ void Supervisor::start_afresh(VirtualTime at) {
 }
 
 void Supervisor::commit(VirtualTime at) {
+  if (draining()) end_draining();
   if (plain_.order->drains.value) {
     begin_draining();
     if (!draining()) return;
@@ -701,7 +720,18 @@ void Supervisor::give_turn(VirtualTime at) {
   savepoint_.drop();
   process_->jump_to(at);
   change_turn(Stage::kDraining);
-  if (draining()->results.empty()) process_->time_out();
+  Draining& old = *draining();
+  if (format_rules::upgrades_without_guessing(effects_.format()))
+    old.turn_ends_at = {process_->uptime() + Draining::kLongestTurn.count()};
+  if (!old.results.empty()) return;
+  old.chains.value.on_timeout();
+  process_->time_out();
+}
+
+VirtualTime Supervisor::end_of_turn() const {
+  const Draining& old = *draining();
+  if (old.turn_ends_at.value == 0) return old.turn_changed_at + Draining::kLongestTurn;
+  return process_->time_of_uptime(old.turn_ends_at.value, effects_.held_until());
 }
 
 void Supervisor::change_turn(Stage stage) {
@@ -713,14 +743,17 @@ void Supervisor::change_turn(Stage stage) {
 
 void Supervisor::step_draining(VirtualTime time, VirtualTime horizon, uint64_t limit) {
   Draining& old = *draining();
-  const VirtualTime end = old.turn_changed_at + Draining::kLongestTurn;
+  const VirtualTime end = end_of_turn();
+  const bool must_yield = format_rules::upgrades_without_guessing(effects_.format()) &&
+                          time >= old.turn_changed_at + Draining::kLongestWaitForTurn;
   process_->jump_to(time);
   if (time >= end) process_->halt("kept the new program waiting");
   if (process_->phase() == Phase::kRunning) {
     // A replica that is restored mounts the files with only the new program's descriptors.
     if (process_->run(std::min(horizon, end), limit) && process_->has_open_files())
       process_->halt("opened a file beside the new program");
-  } else if (!old.results.empty() && is_between_transactions(*process_)) {
+  } else if (!old.results.empty() && is_between_transactions(*process_) && !must_yield) {
+    old.chains.value.on_result(old.results.front().id);
     process_->wake(std::move(old.results.front()));
     old.results.pop_front();
   } else if (is_between_transactions(*process_)) {
@@ -743,6 +776,8 @@ void Supervisor::end_draining() {
   TERCET_CHECK(!is_old_programs_turn());
   effects_.on_drained(draining()->last_request);
   for (const guest::GuestEvent& result : draining()->results) process_->forget_call(result);
+  for (const uint64_t call : draining()->chains.value.unsent())
+    process_->forget_call({call, SharedBytes(encode(Input(CallResult{call})))});
   draining().reset();
   other_process_.reset();
   discard_draining_memory();

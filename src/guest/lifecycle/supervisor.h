@@ -35,6 +35,10 @@ class Supervisor {
    public:
     // The engine's, on which what a replica does may depend.
     virtual Format format() const = 0;
+    virtual VirtualTime held_until() const = 0;  // As the HeldClock's.
+    // Whether a call that may write has left, and the program has yet to get its result.
+    virtual bool has_unbooked_call() const = 0;
+    virtual size_t open_requests() const = 0;
     virtual void tell_tenant(ByteView text, VirtualTime at) = 0;
     // The guest is as if it had never taken this request.
     virtual void on_contained(uint64_t request) = 0;
@@ -256,6 +260,7 @@ class Supervisor {
   bool has_outgrown_savepoint() const;
   [[gnu::cold]] void on_halt();
   void restart();
+  bool has_only_the_culprit() const;
   void report_halt(ByteView consequence) { report_halt(consequence, process_->stopped_at()); }
   void report_halt(ByteView consequence, VirtualTime at);
   void halt(ByteView reason, VirtualTime at);
@@ -266,6 +271,7 @@ class Supervisor {
   void begin_draining();
   void give_old_program_new_secrets();
   void change_turn(Stage stage);
+  VirtualTime end_of_turn() const;
   void step_draining(VirtualTime time, VirtualTime horizon, uint64_t limit);
   void discard_draining_memory();
 

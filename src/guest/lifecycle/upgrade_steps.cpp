@@ -26,12 +26,10 @@ bool ends_its_own_jobs(const guest::Process& process) {
 }
 
 // A program on the bare interface books the results of calls that the last one has left open. The
-// runtimes of Go, Rust and JavaScript drop them.
-bool has_unfinished_work(const guest::Process& process) {
-  const bool has_runtime =
-      process.executable().imports_check_input || process.save_wish() == SaveWish::kNothingToSave;
-  return process.marks().has_work ||
-         (has_runtime && !ends_its_own_jobs(process) && process.reserve().awaits_any());
+// runtimes of Go, Rust and JavaScript drop them. Only Go's OnStop says that it has given a call up.
+bool must_book_its_calls(const guest::Process& process) {
+  const bool is_go = process.is_server() && process.executable().imports_check_input;
+  return is_go ? !ends_its_own_jobs(process) : process.save_wish() >= SaveWish::kEvenAtAPoll;
 }
 
 // One that has saved and polled may be back at its usual work, which the new program will do again.

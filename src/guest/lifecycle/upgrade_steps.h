@@ -22,8 +22,8 @@ bool is_ready_for_upgrade(const guest::Process& process, DoneAt done_at);
 
 // Whether it has asked for the word to save so that it can end its jobs, which may call for ever.
 bool ends_its_own_jobs(const guest::Process& process);
-// Whether it has begun work that would be lost with it, though no request may be open.
-bool has_unfinished_work(const guest::Process& process);
+// Whether the result of a call that it left open would be lost with it.
+bool must_book_its_calls(const guest::Process& process);
 
 // Follows one program through its save, or through its start.
 class UpgradeStep {

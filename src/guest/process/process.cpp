@@ -153,6 +153,11 @@ bool Process::run(VirtualTime horizon, uint64_t limit) {
   return true;
 }
 
+bool Process::can_take_result(uint64_t /*call*/, size_t size) const {
+  return !context_.server || context_.server->sockets.has_room_for_result(
+                                 size, most_events(), max_body(context_.format));
+}
+
 void Process::wake(GuestEvent event) {
   TERCET_CHECK(phase() == Phase::kWaiting);
   context_.state.phase = Phase::kRunning;
@@ -173,6 +178,11 @@ void Process::tell_reserve_of(const GuestEvent& event) {
   context_.apply_reserve();
 }
 
+size_t Process::most_events() const {
+  return format_rules::holds_requests_near_limits(context_.format) ? context_.limits.calls()
+                                                                   : SocketTable::kMaxEvents;
+}
+
 void Process::give_to_sockets(GuestEvent event) {
   ServerState& server = *context_.server;
   const auto input = decode<Input>(event.input.view());
@@ -183,10 +193,7 @@ void Process::give_to_sockets(GuestEvent event) {
     return server.sockets.give_overtaken_request(*blocked()->taker);
   }
   if (!client) {
-    const bool has_reserve = format_rules::holds_requests_near_limits(context_.format);
-    return server.sockets.give_event(
-        std::move(event), has_reserve ? context_.limits.calls() : SocketTable::kMaxEvents,
-        max_body(context_.format));
+    return server.sockets.give_event(std::move(event), most_events(), max_body(context_.format));
   }
   server.sockets.give_request(*blocked()->taker, event.id, client->request,
                               context_.arguments.front());

@@ -96,6 +96,8 @@ class Process {
   // False if it stopped short.
   bool run(VirtualTime horizon, uint64_t limit);
 
+  // False if the result of that call, of so many bytes, must wait: see WaitingResults.
+  bool can_take_result(uint64_t call, size_t size) const;
   // While waiting: hands over the event.
   void wake(GuestEvent event);
   // While waiting or sleeping: the deadline has come.
@@ -140,6 +142,9 @@ class Process {
   void take_turn_from(Process& other);
   bool has_store() const {
     return files::inspect_store(*context_.files, &files::StorePages::exists);
+  }
+  bool has_put_a_key() const {
+    return files::inspect_store(*context_.files, &files::StorePages::root) != 0;
   }
   // Whether it has a store, and no other file, named or open.
   bool has_only_a_store() const;
@@ -207,6 +212,7 @@ class Process {
   }
   void listen();
   void tell_reserve_of(const GuestEvent& event);
+  size_t most_events() const;
   void give_to_sockets(GuestEvent event);
   void serve_host_call();
   [[gnu::cold]] void halt_for_fault(const HostFunction& function);

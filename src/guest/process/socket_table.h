@@ -82,7 +82,12 @@ class SocketTable {
   [[nodiscard]] bool recover_from(const SocketTable& crashed, uint64_t culprit,
                                   size_t body_limit = kMaxBody);
 
-  // Beyond the limits the oldest are dropped, as the guest is not looking for them.
+  // It leaves a place each for a timer's event and the word to save.
+  bool has_room_for_result(size_t size, size_t most, size_t body_limit) const {
+    return events_.empty() || (events_.size() + 2 < most &&
+                               running_census().event_bytes + size <= max_bytes(body_limit));
+  }
+  // Beyond the limits the oldest are dropped. From format 5, results wait for room instead.
   void give_event(GuestEvent event, size_t most = kMaxEvents, size_t body_limit = kMaxBody);
   std::optional<GuestEvent> take_event();
 

@@ -112,7 +112,10 @@ Value watch_timers(ProcessContext& context, Arguments) {
 // fails or crashes is tried again, and keeps no other timer waiting.
 Value take_timer(ProcessContext& context, Arguments arguments) {
   context.view(arguments[0], arguments[1]);
-  if (!context.outside.gives_timers()) return value_of(StoreError::kNoKey);
+  if (!context.outside.gives_timers()) {
+    context.watches_timers = true;  // The upgrade may yet be undone.
+    return value_of(StoreError::kNoKey);
+  }
   const uint64_t time = context.calendar_time();
   files::Outcome<size_t> size = files::refuse(files::kNoEntry);
   const files::Outcome<> changed = context.change_agenda([&](files::Agenda& agenda) {

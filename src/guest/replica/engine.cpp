@@ -51,6 +51,7 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
       inbox_(core.inbox),
       parked_(std::move(core.parked)),
       joiner_(std::move(core.joiner.value)),
+      waiting_results_(std::move(core.waiting_results.value)),
       keys_(supervisor_.spec(), format_, memories, std::move(core.keys),
             std::move(core.checked_tokens)),
       random_(spec.seed, core.draws.value.value_or(0)),
@@ -72,6 +73,7 @@ Bytes Engine::save_waiting_inputs() const {
   const Inbox::State inbox = inbox_.state();
   const bool is_empty =
       inbox.batches.empty() && inbox.aside.empty() && !has_parked() && joiner_.empty();
+  if (!waiting_results_.empty()) return encode(inbox, parked_, joiner_, waiting_results_);
   return is_empty ? Bytes() : encode(inbox, parked_, joiner_);
 }
 
@@ -89,7 +91,8 @@ Bytes Engine::save(bool with_inputs) const {
                             withheld(),
                             with_inputs ? kept().state() : kept().state_without_requests(),
                             with_inputs ? parked_ : decltype(parked_){},
-                            {with_inputs ? joiner_ : InputJoiner{}}});
+                            {with_inputs ? joiner_ : InputJoiner{}},
+                            {with_inputs ? waiting_results_ : WaitingResults{}}});
 }
 
 void Engine::raise_format(Format format) {
@@ -156,6 +159,9 @@ size_t Engine::recall(VirtualTime time) {
 
 Inbox::State Engine::untaken() const {
   Inbox::State state = inbox_.state();
+  std::vector<Inbox::Batch> results;
+  for (const auto& waiting : waiting_results_.all()) results.push_back(waiting.input);
+  state.batches.insert(state.batches.begin(), results.begin(), results.end());
   state.batches.insert(state.batches.end(), parked_.begin(), parked_.end());
   return state;
 }
@@ -262,7 +268,8 @@ VirtualTime Engine::next_plain_step() const {
 
 VirtualTime Engine::next_step_of_serving() const {
   const VirtualTime now = process().now();
-  if (process().phase() == Phase::kRunning || takes_up_kept() || resumes_deferred_request())
+  if (process().phase() == Phase::kRunning || takes_up_waiting_result() || takes_up_kept() ||
+      resumes_deferred_request())
     return now;
   VirtualTime event = takes_input_next() ? inbox_.next_time() : process().deadline();
   if (const VirtualTime until = braked_until(); until > now) event = std::min(event, until);
@@ -323,6 +330,23 @@ bool Engine::takes_up_kept() const {
          (kept().first().stream.seed ? process().takes_requests() : takes_requests());
 }
 
+bool Engine::can_take_result(uint64_t call, size_t size) const {
+  return !format_rules::upgrades_without_guessing(format_) || is_halted() ||
+         call <= plain_.orphaned_calls || process().can_take_result(call, size) ||
+         plain_.agenda.value.outbox.has_call(call);
+}
+
+bool Engine::can_take_waiting_result() const {
+  if (waiting_results_.empty()) [[likely]]
+    return false;
+  const auto& [call, input] = waiting_results_.all().front();
+  return can_take_result(call, input.rest.size());
+}
+
+bool Engine::takes_up_waiting_result() const {
+  return can_take_waiting_result() && process().phase() != Phase::kSleeping;
+}
+
 // A replay must see one state of the clock from its savepoint on, so each change ends the journal.
 bool Engine::step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
   const HeldClock& clock = plain_.held_clock.value;
@@ -355,6 +379,8 @@ bool Engine::plain_step(VirtualTime time, VirtualTime horizon, uint64_t limit) {
 void Engine::serve(VirtualTime time, VirtualTime horizon, uint64_t limit) {
   if (process().phase() == Phase::kRunning) {
     run_guest(horizon, limit);
+  } else if (takes_up_waiting_result()) [[unlikely]] {
+    take_waiting_result(time);
   } else if (takes_up_kept()) [[unlikely]] {
     if (!is_large(kept().first().encoded.size()) || !emitter_.gives_notice(time)) take_kept(time);
   } else if (resumes_deferred_request()) [[unlikely]] {
@@ -539,6 +565,7 @@ void Engine::upgrade(Upgrade upgrade, VirtualTime at, const Result<>& fits) {
   is_in_mid_step_ = false;
   if (format3_) format3_->on_new_program();
   plain_.calls_before_upgrade = plain_.calls.last_number();
+  plain_.links_awaited = {};
   const Result<> allowed =
       fits.and_then([&] { return keys_.check_fits(supervisor_.plain().order->upgrade.to); });
   plain_.refusal = allowed ? "" : allowed.error().message;
@@ -577,7 +604,7 @@ bool Engine::step_while_busy(VirtualTime time, VirtualTime horizon, uint64_t lim
                            time >= old->turn_changed_at + Draining::kLongestWaitForTurn);
     if (is_over) {
       process().jump_to(time);
-      if (supervisor_.old_program_has_work())
+      if (supervisor_.old_program_has_work() || !old->chains.value.unsent().empty())
         tell_tenant("[tercet: the old program has ended with work unfinished.]\n", time);
       supervisor_.end_draining();
       return true;
@@ -601,16 +628,35 @@ Finishing Engine::finishing() const {
   const bool is_thorough =
       format_rules::upgrades_without_guessing(format_) && !finishes_as_format3();
   const bool has_calls = program_calls_through(UINT64_MAX) > 0;
-  const bool has_work = requests().size() > 0 || (is_thorough && has_unfinished_work(process()));
+  // A program that ends its own jobs may still book their calls as it saves.
+  const bool must_book_now = must_book_its_calls(process()) && !ends_its_own_jobs(process());
+  const bool has_work =
+      requests().size() > 0 ||
+      (is_thorough && (process().marks().has_work || (must_book_now && has_unbooked_call())));
+  const bool follows_chains = is_thorough && plain_.links_awaited.value < CallChains::kMostLinks;
   const bool can_go_on =
       has_calls || (is_thorough && has_work && process().deadline_as_uptime() != UINT64_MAX);
-  return {supervisor_, has_work,
-          is_thorough && !ends_its_own_jobs(process()) ? has_calls : awaits_calls(), plain_.refusal,
+  return {supervisor_, has_work, follows_chains ? has_calls : awaits_calls(), plain_.refusal,
           can_go_on && supervisor_.may_overlap()};
 }
 
-bool Engine::gives_timers() const {
-  return !supervisor_.is_old_programs_turn() || !format_rules::upgrades_without_guessing(format_);
+bool Engine::has_unbooked_call() const {
+  return std::ranges::any_of(plain_.calls.outputs(), [&](const Output& open) {
+    if (open.id <= plain_.orphaned_calls || (is_trial() && open.id > plain_.calls_before_upgrade) ||
+        plain_.agenda.value.outbox.has_call(open.id))
+      return false;
+    // One that came with a backup has no payload.
+    const auto call = decode<Call>(open.payload.view());
+    return !call || files::needs_reserve(call->request.method);
+  });
+}
+
+bool Engine::gives_timers() {
+  const bool is_old =
+      supervisor_.is_old_programs_turn() || (is_closed() && !supervisor_.plain().runs_successor);
+  if (!is_old || !format_rules::upgrades_without_guessing(format_)) return true;
+  supervisor_.note_interruption();  // A replay would be given the timer.
+  return false;
 }
 
 VirtualTime Engine::end_of_draining() const {
@@ -756,6 +802,9 @@ void Engine::take_input(VirtualTime now) {
 void Engine::take_result(const CallResult& result, InputId id, SharedBytes encoded,
                          VirtualTime now) {
   const uint64_t call = result.call;
+  if (waiting_results_.has(call)) return;
+  if (!can_take_result(call, encoded.size()) && plain_.calls.is_open(call)) [[unlikely]]
+    return waiting_results_.add(call, id, now, encoded.view());
   if (result.response.status != 0)
     plain_.brake.value.on_answer(plain_.calls, limits().many, call, now);
   if (!plain_.calls.close(call)) return;
@@ -779,6 +828,14 @@ void Engine::take_result(const CallResult& result, InputId id, SharedBytes encod
   guest::GuestEvent event{call, std::move(encoded)};
   if (supervisor_.draining() && supervisor_.draining()->claim(event)) return;
   supervisor_.give_result(std::move(event));
+}
+
+void Engine::take_waiting_result(VirtualTime now) {
+  if (is_large(waiting_results_.all().front().input.rest.size()) && emitter_.gives_notice(now))
+    return;
+  const Inbox::Batch input = waiting_results_.take_first();
+  take_result(std::get<CallResult>(decode<Input>(input.rest.view()).value()), input.next,
+              input.rest, now);
 }
 
 void Engine::take_request(InputId id, const std::optional<Key>& key, SharedBytes encoded,
@@ -857,14 +914,37 @@ bool Engine::reply(uint64_t request, const Response& response) {
 }
 
 std::optional<uint64_t> Engine::call(const Call& call) {
-  if (plain_.calls.reaches(limits().most)) {
+  if (plain_.calls.reaches(limits().most) || waiting_results_.bars_calls()) {
     supervisor_.note_result(0);
     return std::nullopt;
   }
+  if (supervisor_.is_old_programs_turn()) [[unlikely]]
+    return call_of_old_program(call);
   const uint64_t number = open_call(call, process().stopped_at());
-  supervisor_.is_old_programs_turn() ? supervisor_.draining()->on_call(number)
-                                     : plain_.brake.value.on_call(number);
+  plain_.brake.value.on_call(number);
+  if (supervisor_.is_finishing() && format_rules::upgrades_without_guessing(format_) &&
+      !awaits_calls() && plain_.links_awaited.value < CallChains::kMostLinks) {
+    ++plain_.links_awaited.value;
+    plain_.calls_before_upgrade = number;
+  }
   supervisor_.note_result(number);
+  return number;
+}
+
+// No request is suspect in its turn, so there is no journal to keep.
+std::optional<uint64_t> Engine::call_of_old_program(const Call& call) {
+  Draining& old = *supervisor_.draining();
+  CallChains& chains = old.chains.value;
+  const bool is_link = format_rules::upgrades_without_guessing(format_) &&
+                       !requests().has_any_through(old.last_request) && !process().marks().has_work;
+  if (is_link && !chains.may_go_on()) {
+    if (chains.unsent().size() >= limits().most.calls) return std::nullopt;
+    chains.add_unsent(plain_.calls.skip_number());
+    return chains.unsent().back();
+  }
+  const uint64_t number = open_call(call, process().stopped_at());
+  old.on_call(number);
+  if (is_link) chains.add_link(number);
   return number;
 }
 
@@ -909,7 +989,8 @@ bool Engine::is_input_due() {
   const Duration patience = supervisor_.plain().suspect != 0 ? kPatienceWithASuspect : 0s;
   const bool may_finish = supervisor_.is_finishing() && requests().size() == 0;
   const bool is_due = (oldest && *oldest + patience <= process().stopped_at()) || may_finish ||
-                      supervisor_.owes_results() || (!is_closed() && !kept().empty());
+                      supervisor_.owes_results() || can_take_waiting_result() ||
+                      (!is_closed() && !kept().empty());
   supervisor_.note_answer(is_due ? 1 : 0);
   return is_due;
 }

@@ -61,6 +61,7 @@ class Engine final : private Supervisor::Effects {
 
   uint64_t instructions() const { return process().instructions(); }
   const Inbox& inbox() const { return inbox_; }
+  const WaitingResults& waiting_results() const { return waiting_results_; }
   const KeptRequests& kept() const { return replier_.kept(); }
   // kNever if there is none, given no more deliveries.
   VirtualTime next_step() const;
@@ -95,7 +96,10 @@ class Engine final : private Supervisor::Effects {
   std::optional<uint64_t> call(const Call& call) override;
   void log(ByteView text) override;
   bool is_input_due() override;
-  bool gives_timers() const override;
+  bool gives_timers() override;
+  VirtualTime held_until() const override { return plain_.held_clock.value.held_until(); }
+  bool has_unbooked_call() const override;
+  size_t open_requests() const override { return requests().size(); }
   bool is_ready_to_draw(size_t bytes) override;
   bool is_ready_for_large_body(size_t bytes) override;
   guest::Draw draw() override;
@@ -128,6 +132,9 @@ class Engine final : private Supervisor::Effects {
   bool takes_input_next() const;
   bool resumes_deferred_request() const;
   bool takes_up_kept() const;
+  bool can_take_result(uint64_t call, size_t size) const;
+  bool can_take_waiting_result() const;
+  bool takes_up_waiting_result() const;
 
   // False if others should have the thread now, whatever is left of the budget.
   bool step(VirtualTime time, VirtualTime horizon, uint64_t limit);
@@ -157,6 +164,7 @@ class Engine final : private Supervisor::Effects {
   bool is_agendas_turn(VirtualTime time) const;
   uint64_t open_call(const Call& call, VirtualTime now);
   void pace_calls();
+  std::optional<uint64_t> call_of_old_program(const Call& call);
   bool has_input_for_save() const;
   Finishing finishing() const;
   // While an old program drains, and it is the new one's turn.
@@ -181,6 +189,7 @@ class Engine final : private Supervisor::Effects {
   void drop_stale_upload();
   void keep_files_as_they_are();
   void take_kept(VirtualTime now);
+  void take_waiting_result(VirtualTime now);
   void take_result(const CallResult& result, InputId id, SharedBytes encoded, VirtualTime now);
 
   Format format_;
@@ -189,6 +198,7 @@ class Engine final : private Supervisor::Effects {
   Inbox inbox_;
   std::vector<Inbox::Batch> parked_;  // Each has the time at which it was parked.
   InputJoiner joiner_;
+  WaitingResults waiting_results_;
   KeyJudge keys_;
   RandomStream random_;
   // Null in format 4, once any work that was restored in format 3 has been done under its seeds.

@@ -17,6 +17,7 @@
 #include "guest/work/open_requests.h"
 #include "guest/work/outbox_sender.h"
 #include "guest/work/request_brake.h"
+#include "guest/work/waiting_results.h"
 #include "guest/work/withheld_replies.h"
 
 namespace tercet::replica {
@@ -66,10 +67,13 @@ struct EngineState {
     // If not zero, the open requests up to this one were left by an old program that drained.
     Since<Format::kFourth, uint64_t> last_left_request;
     Since<Format::kFourth, VirtualTime> calls_paid_until;  // See cost::kCall.
+    // How often an upgrade has gone on to wait for calls that followed those that it had awaited.
+    Since<Format::kFifth, uint8_t> links_awaited;
 
     TERCET_FIELDS(calls, owed, crashed, has_orphans, orphaned_calls, calls_before_upgrade, refusal,
                   resumed_at, log, allowance, halt, upgrade_ended, deliveries, outputs, crashes,
-                  held_clock, brake, notices, agenda, last_left_request, calls_paid_until)
+                  held_clock, brake, notices, agenda, last_left_request, calls_paid_until,
+                  links_awaited)
   };
 
   Format format = kOldestFormat;
@@ -86,9 +90,10 @@ struct EngineState {
   KeptRequests::State kept;
   std::vector<Inbox::Batch> parked;
   Since<Format::kFourth, InputJoiner> joiner;
+  Since<Format::kFifth, WaitingResults> waiting_results;
 
   TERCET_FIELDS(format, supervisor, inbox, requests, keys, streams, draws, plain, fill,
-                checked_tokens, withheld, kept, parked, joiner)
+                checked_tokens, withheld, kept, parked, joiner, waiting_results)
 };
 
 }  // namespace tercet::replica

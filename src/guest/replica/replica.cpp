@@ -325,6 +325,10 @@ size_t Replica::bytes_set_aside() const {
   return parts_->engine->inbox().aside_bytes() + parts_->engine->kept().bytes();
 }
 
+bool Replica::has_most_waiting_results() const {
+  return parts_->engine->waiting_results().is_full();
+}
+
 std::optional<VirtualTime> Replica::oldest_waiting() const {
   return parts_->engine->oldest_neglected();
 }

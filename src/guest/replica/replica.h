@@ -111,6 +111,8 @@ class Replica {
   // Of those, the requests that it has passed over on its way to a call's result, or that
   // found it halted.
   size_t bytes_set_aside() const;
+  // Whether as many results wait for the program as may: see WaitingResults.
+  bool has_most_waiting_results() const;
   // When the first untaken input was delivered, or the last skip ended. Empty if there is none.
   std::optional<VirtualTime> oldest_waiting() const;
 

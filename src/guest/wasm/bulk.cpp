@@ -60,7 +60,8 @@ Outcome memory_grow(Machine& machine, Value* operands, Indices) {
   const uint64_t size = machine.memory_size + static_cast<uint32_t>(operands[0]) * kWasmPageSize;
   if (size > machine.memory_limit()) {
     operands[0] = kRefused;
-    machine.has_refused_growth = true;
+    // To ask for so much at once is greed, and says nothing of how full the heap is.
+    machine.has_refused_growth |= size - machine.memory_size <= machine.memory_limit() / 2;
     return {};
   }
   operands[0] = machine.memory_size / kWasmPageSize;

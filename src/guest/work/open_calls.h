@@ -70,6 +70,9 @@ class OpenCalls {
     return calls_.back();
   }
 
+  // For a call that will never leave.
+  uint64_t skip_number() { return ++last_number_; }
+
   // Gives one that came with a restore its payload again, so that it is placed after all.
   void restore(const Output& call) {
     const auto found = find(call.id);

@@ -33,6 +33,7 @@ class TakenResults {
     confirm();
   }
 
+  bool empty() const { return taken_.empty() && due_.empty(); }
   bool has_due() const { return !due_.empty(); }
   guest::GuestEvent take_due() {
     guest::GuestEvent result = std::move(due_.back());

@@ -205,8 +205,9 @@ bool Executor::sample_backlog(VirtualTime time, Slice& slice) {
     const size_t to_stand = queue_to_stand_ - std::min(queue_to_stand_, taken / 16);
     queue_to_stand_ = is_queued ? std::clamp(to_stand, untaken, untaken + taken / 2) : untaken;
     backlog_.add(*at, untaken > protocol::kMaxUntakenBytes || age > protocol::kMaxInputAge,
-                 untaken - replica_->bytes_set_aside() > protocol::kMaxUntakenBytes, is_queued,
-                 is_queued && untaken >= to_stand);
+                 untaken - replica_->bytes_set_aside() > protocol::kMaxUntakenBytes ||
+                     replica_->has_most_waiting_results(),
+                 is_queued, is_queued && untaken >= to_stand);
   }
   return true;
 }

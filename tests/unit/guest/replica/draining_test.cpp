@@ -1,4 +1,5 @@
 // An old program that finishes its requests beside the new one.
+#include "unit/guest/replica/juggler.h"
 #include "unit/guest/replica/notifier.h"
 
 namespace tercet::replica {
@@ -114,6 +115,58 @@ TEST(OverlapInPieces, EndsInTheSameStateFromASnapshotOfAnyMoment) {
     return shop.snapshot();
   };
   EXPECT_EQ(play(true), play(false));
+}
+
+class OldProgramWithTenCharges : public ::testing::Test {
+ protected:
+  OldProgramWithTenCharges() {
+    for (InputId& charge : charges) charge = shop.send({"/charge/0"});
+    shop.run_for(10ms);
+    EXPECT_EQ(shop.upgrade(juggler_spec()), "");
+  }
+  void answer_all(ByteView body) {
+    for (uint64_t call = 1; call <= charges.size(); ++call)
+      shop.deliver(CallResult{call, {200, "", body}});
+  }
+  void expect_replies(int status) {
+    shop.run_for(40s);
+    for (const InputId charge : charges) EXPECT_EQ(shop.reply_to(charge).value().status, status);
+  }
+
+  Driver shop{"juggler", juggler_spec()};
+  std::array<InputId, 10> charges{};
+};
+
+TEST_F(OldProgramWithTenCharges, BooksABurstOfSlowResultsAndLetsTheNewOneServeBetweenThem) {
+  answer_all("doze");
+  EXPECT_LT(shop.ask({"/count/0"}).number(), 5);
+  expect_replies(200);
+}
+
+TEST_F(OldProgramWithTenCharges, OutlivesAPauseThatStretchesItsSleep) {
+  shop.replica().hold({shop.now(), shop.now() + 20s});
+  answer_all("doze");
+  shop.send({"/charge/0"});
+  expect_replies(200);
+}
+
+TEST_F(OldProgramWithTenCharges, OutlivesAForcedUpgradeThatIsUndone) {
+  GuestSpec broken = juggler_spec();
+  broken.env = {"BROKEN=1"};
+  shop.order_upgrade(broken, shop.now(), /*force=*/true);
+  for (; shop.replica().is_upgrading(); shop.restore()) shop.run_for(1ms);
+  EXPECT_THAT(shop.log(), ::testing::HasSubstr("upgrade 2 is undone"));
+  answer_all("");
+  expect_replies(200);
+}
+
+TEST_F(OldProgramWithTenCharges, EndsWithAForcedUpgradeThatStands) {
+  EXPECT_EQ(shop.upgrade(juggler_spec(), /*force=*/true), "");
+  answer_all("");
+  expect_replies(502);
+  shop.restore();
+  EXPECT_TRUE(shop.replica().is_settled());
+  EXPECT_EQ(shop.ask({"/count/0"}).number(), 0);
 }
 
 }  // namespace

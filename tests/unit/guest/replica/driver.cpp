@@ -1,5 +1,6 @@
 #include "unit/guest/replica/driver.h"
 
+#include <filesystem>
 #include <map>
 #include <stdexcept>
 
@@ -26,14 +27,9 @@ std::shared_ptr<const Program> program_named(const std::string& name, bool as_ma
   static std::map<std::string, std::shared_ptr<const Program>> interpreted, compiled;
   auto& programs = as_machine_code ? compiled : interpreted;
   if (!programs.contains(name)) {
-    const char* folder = name == "cashier" || name == "planner" || name == "puppet" ||
-                                 name == "server" || name == "signaller" || name == "storekeeper" ||
-                                 name == "bookkeeper" || name == "unit_mirror" ||
-                                 name == "driven_notifier" || name == "unit_annalist" ||
-                                 name == "juggler"
-                             ? "tests/unit/guest/replica"
-                             : "guests";
-    const Bytes binary = or_throw(read_file(fmt::format(BUILD_FOLDER "/{}/{}.wasm", folder, name)));
+    const std::string own = fmt::format(BUILD_FOLDER "/tests/unit/guest/replica/{}.wasm", name);
+    const Bytes binary = or_throw(read_file(
+        std::filesystem::exists(own) ? own : fmt::format(BUILD_FOLDER "/guests/{}.wasm", name)));
     programs[name] = or_throw(load_program(binary));
     if (as_machine_code && wasm::kit::can_run_machine_code())
       wasm::kit::give_machine_code(module_of(*programs[name]));

@@ -13,7 +13,7 @@
 
 namespace tercet::replica {
 
-// One of guests/, or "cashier", "planner", "puppet", "server", "signaller" or "storekeeper".
+// One of guests/, or of this folder.
 std::shared_ptr<const Program> program_named(
     const std::string& name,
     bool as_machine_code = std::getenv("TERCET_TEST_MACHINE_CODE") != nullptr);

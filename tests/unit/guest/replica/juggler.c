@@ -1,7 +1,8 @@
 // Uses as many features as one guest can. A path is /COMMAND/NUMBER.
 //
 //   charge  calls a bank. The result adds one to the store's count, and the reply is that count.
-//           The result "again" makes it call once more, "nap" sleep for 6 s, and "trap" crash.
+//           The result "again" makes it call once more, "nap" sleep for 6 s, "doze" for 1 s,
+//           and "trap" crash.
 //   count   replies with that count       timer   sends a webhook in NUMBER ms
 //   burn    computes                      trap    counts, computes, and crashes
 //   poll    computes until input is due   large   replies with NUMBER bytes
@@ -48,6 +49,7 @@ static void book(const tercet_event* result) {
   if (request == 0) return;
   if (tercet_equals(result->body, "again")) return charge(request);
   if (tercet_equals(result->body, "nap")) sleep(6);
+  if (tercet_equals(result->body, "doze")) sleep(1);
   if (tercet_equals(result->body, "trap")) abort();
   tercet_reply(request, 200, TERCET_TEXT(""), text_of(count_one()));
 }

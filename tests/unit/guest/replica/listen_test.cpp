@@ -596,7 +596,7 @@ TEST(Listening, AResultOvertakesTheRequestsThatABlockedServerCannotTake) {
   EXPECT_EQ(copy.ask({"/count"}).number(), 5);
 }
 
-TEST(Listening, ResultsThatNobodyWaitsForAreKeptUpToALimit) {
+TEST(Listening, ResultsThatNobodyWaitsForAreKeptAndBeforeFormat5OnlyUpToALimit) {
   Server server("keep-alive");
   const size_t limit = test::tested_format() == Format::kThird
                            ? SocketTable::kMaxEvents
@@ -605,7 +605,24 @@ TEST(Listening, ResultsThatNobodyWaitsForAreKeptUpToALimit) {
     server.ask({"/forget"});
     server.deliver(CallResult{call, {200}});
   }
-  EXPECT_EQ(server.ask({"/events"}).number(), limit);
+  EXPECT_EQ(server.ask({"/events"}).number(),
+            test::tested_format() < Format::kFifth ? limit : limit + 10);
+}
+
+TEST(Listening, AServerThatCollectsLateGetsEveryLargeResult) {
+  GuestSpec spec = listening("close");
+  spec.format = Format::kFifth;
+  Server server(spec);
+  const Bytes body(1'000'000, 'x');
+  for (uint64_t call = 1; call <= 100; ++call) {
+    server.ask({"/forget"});
+    server.deliver(CallResult{call, {200, "", body}});
+  }
+  server.run_for(1s);
+  server.restore();
+  const size_t calls = server.outputs_of(OutputKind::kCall).size();
+  EXPECT_GT(calls, 45);
+  EXPECT_EQ(server.ask({"/events"}).number(), calls);
 }
 
 class LargeResults : public testing::Test {
