@@ -1023,6 +1023,7 @@ components:
         retention_hours: {type: integer, default: 0, description: "How far back a restore from the archive can go."}
         continues: {type: boolean, default: false, description: "For a restore: no call needs review."}
         former_tenant: {type: string, description: "For a restore by the operator that names no tenant."}
+        former_name: {type: string, description: "Of the guest that was backed up. What was withdrawn from it stays withdrawn."}
         caller_token_hash: {type: string, description: "For a restore that gives no token. SHA-256, in hex."}
         public_only: {type: array, items: {type: string}, description: "For a restore: the allowed origins that lead only to public addresses."}
         secrets: {type: array, items: {type: string}, description: "For a restore: the kind and name of each that the guest had."}

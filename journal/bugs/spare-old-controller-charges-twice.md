@@ -8,8 +8,8 @@ Found by: a model's outside check of the operator's tools, at 7e8ce1c3.
 
 **Cause.** Elections did not prefer the newer release.
 
-**Mend.** A controller that knows a newer format challenges the leader. **That is not enough, and the script still fails:** the old spare can win the election after a new leader stops, and moved two guests in such a term. 5 of 440 cards were charged twice.
+**Mend.** A controller that knows a newer format challenges the leader. That was not enough: the spare won the election after a new leader stopped, and 5 of 440 cards were charged twice in that short term. So a newer controller also stands 200 ms sooner, and `tercet roll` takes the machines of older controllers first. An old controller still leads if no new one is up.
 
-**Test.** `cluster.rolls_with_calls`.
+**Test.** `cluster.rolls_with_calls`
 
-**Cost.** One more change of leader in a roll.
+**Cost.** One more change of leader in a roll. While releases are mixed, a leader may be 200 ms less late.

@@ -12,6 +12,19 @@ class RollsWithCalls(ShopTest):
         cluster.up()
         wait_until("it leads", lambda: cluster.leader() == spare)
 
+    def test_an_older_controller_never_follows_a_newer_while_another_is_up(self):
+        cluster = self.start(nodes_build=LAST_RELEASE, hosts=3, controllers=3)
+        cluster.kill("c1", "c2")
+        cluster.up()
+        wait_until("a newer one leads", lambda: cluster.leader() != "c3")
+        log = cluster.folder / "logs/c3.log"
+        terms = log.read_text().count("elected leader")
+        for _ in range(6):
+            cluster.kill(leader := cluster.leader())
+            wait_until("another leads", lambda leader=leader: cluster.leader() != leader)
+            cluster.up()
+        self.assertEqual(log.read_text().count("elected leader"), terms)
+
     def test_a_guest_with_calls_waits_for_a_new_gateway(self):
         cluster = self.start(nodes_build=LAST_RELEASE, hosts=6, gateways=2)
         cluster.deploy("shop", "checkout", f"--env=ISSUER_URL={self.bank.origin}/", "--env=TIMEOUT_MS=60000",

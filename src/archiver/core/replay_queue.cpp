@@ -16,12 +16,17 @@ namespace {
 // Partners remember a key for a day as a rule, and some for much less.
 constexpr Duration kOldestResentCall = 1h;
 
-// The settings for a deployment that goes on from `replayed`.
-GuestSpec successor_of(const GuestSpec& newest, const ReplayedGuest& replayed) {
+// The settings for a deployment that goes on from `replayed`. `newest` are those of its run,
+// and `last` those of the succession's last run.
+GuestSpec successor_of(const GuestSpec& newest, const GuestSpec& last,
+                       const ReplayedGuest& replayed) {
   GuestSpec spec = newest;
   if (replayed.revision.number != newest.revision) spec = revised(newest, replayed.revision);
-  // A token changes outside the log, and one that was withdrawn must not come back.
-  if (replayed.revision.number < newest.revision) spec.caller_token_hash = newest.caller_token_hash;
+  // Credentials are no part of what goes back.
+  if (last.id != newest.id || replayed.revision.number <= last.revision) {
+    spec.caller_token_hash = last.caller_token_hash;
+    spec.secrets = last.secrets;
+  }
   spec.archive.value.succession = succession_of(newest);
   spec.seed.clear();
   spec.revision = 0;
@@ -145,6 +150,7 @@ void ReplayQueue::start(const AskReplay& asked, const Done& done) {
       loop_, Lane::kBulk,
       [&disk = store_.disk(), key = store_.key(), order, cold_files, cold_base, replay = replay_,
        files = files_to_replay(store_.catalog(), *range), newest = range->run->spec,
+       last = store_.catalog().find(asked.succession)->runs.back().spec,
        file = store_.draw_name("blob")]() -> Result<Exported> {
         const absl::Cleanup remove_scratch = [&] {
           if (cold_files) std::ignore = disk.remove(cold_files->scratch);
@@ -160,7 +166,7 @@ void ReplayQueue::start(const AskReplay& asked, const Done& done) {
         TERCET_TRY(cold);
         const ByteView state = replayed->state.view();
         TERCET_TRY(write_blob(disk, key, file, state));
-        GuestSpec spec = successor_of(newest, *replayed);
+        GuestSpec spec = successor_of(newest, last, *replayed);
         spec.origin = to_hex(sha256(state));
         return Exported{spec, {spec.origin, file, state.size()}, *cold};
       },

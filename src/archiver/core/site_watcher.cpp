@@ -40,6 +40,7 @@ void SiteWatcher::register_self() {
   register_timer_->set(context_.loop.now() + kRegisterPeriod);
   // The leader's pulse changes several times a second, unless the watch has stalled.
   if (std::exchange(last_revision_, mirror_.revision()) == mirror_.revision()) mirror_.refresh();
+  lasting_.write_back();
   if (is_registered()) return;
   const auto ignore = [](const Result<Store::Outcome>&) {};
   context_.store.commit({.writes = {{own_key_, own_record_}}}, ignore);
@@ -48,13 +49,14 @@ void SiteWatcher::register_self() {
 }
 
 void SiteWatcher::follow(const std::vector<Store::Item>& changes) {
+  follow_lasting(changes);
   bool has_changed = false;
   for (const Store::Item& item : changes) {
     if (item.key == keys::kFormat) {
       if (const auto format = cluster::parse_record<cluster::FormatRecord>(item.value.value_or("")))
         context_.check_format(cluster_format_from(format->number));
     }
-    has_changed |= item.key == keys::kSite || item.key.starts_with(keys::kTenants) ||
+    has_changed |= item.key == keys::kSite || cluster::LastingRecords::covers(item.key) ||
                    item.key.starts_with(keys::kQuotas) || item.key.starts_with(keys::kSpecs);
     if (!item.key.starts_with(keys::kSpecs)) continue;
     const std::string name = item.key.substr(keys::kSpecs.size());
@@ -82,13 +84,23 @@ void SiteWatcher::record_token(const GuestSpec& listed) {
   store_.record(ReviseSpec{std::move(spec)});
 }
 
+void SiteWatcher::follow_lasting(const std::vector<Store::Item>& changes) {
+  const auto& sites = store_.catalog().sites();
+  if (std::ranges::count(changes, keys::kSite, &Store::Item::key) > 0 && sites.contains(site())) {
+    for (const auto& [key, value] : sites.at(site()).records) lasting_.learn(key, value);
+  }
+  for (const Store::Item& item : changes) lasting_.follow(item);
+  lasting_.write_back();
+}
+
 void SiteWatcher::record_site() {
   SiteRecords now{site(), mirror_.revision(), context_.loop.wall_time()};
   if (now.site.empty()) return;
-  for (const std::string& prefix : {keys::kTenants, keys::kQuotas}) {
-    for (const Store::Item& item : mirror_.under(prefix))
-      now.records.push_back({item.key, item.value.value_or("")});
+  for (const auto& [key, known] : lasting_.all()) {
+    if (const auto value = lasting_.get(key).value) now.records.push_back({key, *value});
   }
+  for (const Store::Item& item : mirror_.under(keys::kQuotas))
+    now.records.push_back({item.key, item.value.value_or("")});
   const auto& sites = store_.catalog().sites();
   const auto before = sites.find(now.site);
   for (const auto& [name, guest] : guests_) {

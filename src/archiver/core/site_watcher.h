@@ -1,5 +1,5 @@
 // An archiver's membership of the cluster. It registers the archiver, and copies into the archive
-// what a new cluster would need of etcd: tenants, quotas and the list of guests.
+// what a new cluster would need of etcd: LastingRecords, quotas and the list of guests.
 //
 // Each etcd has an id, which the first archiver to see it draws. So an archiver that is pointed at
 // a new, empty etcd begins a new list, and does not take the old one's guests for stopped.
@@ -7,7 +7,7 @@
 #pragma once
 
 #include "archiver/store/archive_store.h"
-#include "cluster/membership/mirror.h"
+#include "cluster/membership/lasting_records.h"
 
 namespace tercet::archive {
 
@@ -35,6 +35,7 @@ class SiteWatcher {
 
   void follow(const std::vector<Store::Item>& changes);
   void register_self();
+  void follow_lasting(const std::vector<Store::Item>& changes);
   void record_site();
   void record_token(const GuestSpec& listed);
   std::string site() const;
@@ -46,6 +47,7 @@ class SiteWatcher {
   const Seal seal_;
   std::map<std::string, ListedGuest> guests_;
   cluster::Mirror mirror_;
+  cluster::LastingRecords lasting_{context_, mirror_};
   Store::Revision last_revision_ = -1;  // When the register timer last fired.
   const std::unique_ptr<Timer> register_timer_;
 };

@@ -38,6 +38,7 @@ Result<BackupFile> unpack(ByteView bytes, Format format) {
   TERCET_TRY(settings);
   auto provenance = json::parse<Provenance>(body->provenance);
   TERCET_TRY(provenance);
+  provenance->former_name = settings->name;
   auto wasm = decompress(body->wasm, kMaxModuleSize);
   TERCET_TRY(wasm);
   return BackupFile{std::move(*settings), std::move(*provenance), std::move(*wasm),
@@ -79,6 +80,7 @@ BackupFile BackupFile::of(const GuestSpec& spec, Bytes wasm, Bytes state) {
   if (spec.calls.value.overlap) settings.partners.overlap = true;
   if (calls.reply_timeout) settings.partners.reply_timeout_s = to_seconds(*calls.reply_timeout);
   Provenance provenance{spec.tenant, spec.caller_token_hash, calls.public_only};
+  provenance.former_name = spec.name;
   for (const GuestSecret& secret : spec.secrets.value) provenance.secrets.push_back(secret.label());
   return {std::move(settings), std::move(provenance), std::move(wasm), std::move(state)};
 }

@@ -159,8 +159,10 @@ struct Provenance {
   std::vector<std::string> public_only;  // See CallSettings.
   std::vector<std::string> secrets;      // Each as its option and name: "client-cert https://bank".
   std::string encrypted_secrets;         // In hex. Only the cluster that wrote them has the key.
+  std::string former_name;
 
-  TERCET_FIELDS(former_tenant, caller_token_hash, public_only, secrets, encrypted_secrets)
+  TERCET_FIELDS(former_tenant, caller_token_hash, public_only, secrets, encrypted_secrets,
+                former_name)
 };
 
 // Bytes that wait on an admin port to be downloaded.

@@ -33,7 +33,8 @@ inline const std::string kRemembered = kState + "remembered/";  // Each controll
 inline const std::string kTenants = kState + "tenants/";
 inline const std::string kShares = kState + "shares/";
 inline const std::string kBooks = kState + "books/";
-inline const std::string kRevoked = kState + "revoked/";  // Every node follows this.
+inline const std::string kRevoked = kState + "revoked/";      // Every node follows this.
+inline const std::string kWithdrawn = kState + "withdrawn/";  // Then TENANT/NAME.
 inline const std::string kQuotas = kState + "quotas/";
 inline const std::string kHeldNames = kState + "held/";
 // While it is there, a host may bring a disk that this etcd does not know.

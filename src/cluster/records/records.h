@@ -161,13 +161,39 @@ struct ModuleRecord {
   TERCET_FIELDS(size, complete, tenant)
 };
 
+// See cluster/membership/lasting_records.h.
+struct RecordVersion {
+  int64_t number = 0;    // Zero from an earlier release.
+  int64_t revision = 0;  // etcd had reached this when it was written.
+
+  TERCET_FIELDS(number, revision)
+};
+
+// Any record that has one.
+struct VersionedRecord {
+  RecordVersion version;
+
+  TERCET_FIELDS(version)
+};
+
+// With no hash, the tenant's tokens are revoked.
 struct TenantRecord {
   std::string token_hash;
   std::string former_token_hash;  // It works too, while the tenant changes over.
   // So do these, if an overlap was begun again before it had ended. The newest comes first.
   std::vector<std::string> older_token_hashes;
+  RecordVersion version;
 
-  TERCET_FIELDS(token_hash, former_token_hash, older_token_hashes)
+  TERCET_FIELDS(token_hash, former_token_hash, older_token_hashes, version)
+};
+
+// See controller/state/withdrawals.h.
+struct WithdrawnRecord {
+  std::vector<std::string> fingerprints;  // Oldest first.
+  std::string caller_token_hash;          // The last that was in force.
+  RecordVersion version;
+
+  TERCET_FIELDS(fingerprints, caller_token_hash, version)
 };
 
 struct BookRecord {

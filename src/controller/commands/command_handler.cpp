@@ -7,8 +7,8 @@
 #include "cluster/records/keys.h"
 #include "common/base/format_rules.h"
 #include "common/model/caller_identity.h"
-#include "common/model/seat_change.h"
 #include "controller/policy/timings.h"
+#include "controller/recovery/lost_records.h"
 
 namespace tercet::controller {
 
@@ -111,26 +111,6 @@ void CommandHandler::drain(const HostId& host, bool draining, Done<> done, const
   parts_.chain.when_committed(std::move(done));
 }
 
-Outcome<> CommandHandler::check_majorities_outlast(const HostId& host) const {
-  for (const GuestId id : parts_.state.guests_on(host)) {
-    const Guest& guest = *parts_.state.find(id);
-    const Assignment& assignment = guest.assignment();
-    std::vector<HostId> lost = assignment.forgotten;
-    lost.push_back(host);
-    if (std::ranges::count(assignment.seats, host, &Member::host) == 0 ||
-        lost.size() <= tolerated_losses(assignment.seats.size()) ||
-        std::ranges::is_permutation(lost, assignment.zone_mates))
-      continue;
-    return refuse(
-        Kind::kConflict,
-        "{} has a seat of {}, and too many of that guest's seats would then be forgotten, with "
-        "inputs that may be on no other disk. Bring one of them back, or wait until the "
-        "first is replaced. If their disks are gone for good, add --force",
-        host, guest.name());
-  }
-  return {};
-}
-
 void CommandHandler::forget(const std::string& node, Done<> done, const Actor& by, bool is_forced) {
   for (const auto& [role, prefix] : keys::kRegisters) {
     const Store::Item item = parts_.mirror.get(prefix + node);
@@ -139,8 +119,6 @@ void CommandHandler::forget(const std::string& node, Done<> done, const Actor& b
       return done(refuse(Kind::kConflict, "{} is not down: stop it first", node));
     }
     if (role == Role::kHost) {
-      if (const Outcome<> safe = check_majorities_outlast({node}); !safe && !is_forced)
-        return done(safe);
       parts_.state.forget_host({node});
     } else {
       parts_.chain.append({{item.key, std::nullopt}});
@@ -181,15 +159,30 @@ void CommandHandler::discard(GuestId guest, Done<> done, const Actor& by) {
   note({"discard", std::to_string(guest.value)}, std::move(done), by);
 }
 
-void CommandHandler::set_token(const std::string& tenant, const TenantRecord& tokens,
-                               const std::string& change, Done<> done, const Actor& by) {
+void CommandHandler::set_token(const std::string& tenant, const TokenChange& change, Done<> done,
+                               const Actor& by) {
   if (const Result<> named = check_name("tenant", tenant); !named) {
     return done(refuse(Kind::kInvalid, "{}", named.error().message));
   }
-  Store::Write write{keys::kTenants + tenant};
-  if (!tokens.token_hash.empty()) write.value = print_record(tokens);
-  parts_.chain.append({std::move(write)});
-  note({"token", tenant, tenant, change}, std::move(done), by);
+  const auto before = parts_.lasting.read<TenantRecord>(keys::kTenants + tenant);
+  std::vector<std::string> hashes =
+      change.applied_to({before.token_hash, before.former_token_hash});
+  hashes.resize(2);
+  TenantRecord after{hashes[0], hashes[1], {}, before.version};
+  // The controller draws each token, so the last one may never have reached anybody, and the tenant
+  // may still be using the one before.
+  if (change.kind == TokenChange::Kind::kOverlap && !before.former_token_hash.empty()) {
+    constexpr size_t kMostOlderTokens = 14;
+    if (before.older_token_hashes.size() >= kMostOlderTokens) {
+      return done(
+          refuse(Kind::kConflict, "too many tokens of {} overlap: end the overlap first", tenant));
+    }
+    after.older_token_hashes = before.older_token_hashes;
+    after.older_token_hashes.insert(after.older_token_hashes.begin(), before.former_token_hash);
+  }
+  parts_.chain.append({});
+  parts_.lasting.write(keys::kTenants + tenant, after);
+  note({"token", tenant, tenant, change.describe()}, std::move(done), by);
 }
 
 void CommandHandler::set_caller_token(const std::string& name, const TokenChange& change,
@@ -240,7 +233,7 @@ void CommandHandler::revoke(const std::string& node, Done<> done, const Actor& b
     return done(refuse(Kind::kConflict, "{} is the only controller: start another first", node));
   }
   context_.log(fmt::format("an operator revokes {}", node));
-  parts_.chain.append({{keys::kRevoked + node, "{}"}});
+  parts_.chain.append({{keys::kRevoked + node, revocation_under(context_.seal_key)}});
   note({"revoke", node}, std::move(done), by);
 }
 

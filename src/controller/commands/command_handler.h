@@ -34,6 +34,7 @@ class CommandHandler {
     ServingWaiters& waiters;
     ActionLog& actions;
     Quarantine& quarantine;
+    LastingWriter& lasting;
   };
 
   CommandHandler(const cluster::Context& context, const Parts& parts)
@@ -52,8 +53,8 @@ class CommandHandler {
   void drain(const HostId& host, bool draining, Done<> done, const Actor& by);
   void forget(const std::string& node, Done<> done, const Actor& by, bool is_forced);
   void discard(GuestId guest, Done<> done, const Actor& by);
-  void set_token(const std::string& tenant, const cluster::TenantRecord& tokens,
-                 const std::string& change, Done<> done, const Actor& by);
+  void set_token(const std::string& tenant, const TokenChange& change, Done<> done,
+                 const Actor& by);
   void set_caller_token(const std::string& name, const TokenChange& change, Done<> done,
                         const Actor& by);
   void revoke(const std::string& node, Done<> done, const Actor& by);
@@ -63,7 +64,6 @@ class CommandHandler {
 
  private:
   tl::unexpected<Refusal> why_not_found(const std::string& name, const Actor& by) const;
-  Outcome<> check_majorities_outlast(const HostId& host) const;
 
   const cluster::Context& context_;
   const Parts parts_;

@@ -146,6 +146,7 @@ Outcome<> Deployer::check(Deployment& deployment) const {
         Kind::kInvalid,
         "--archive all needs archivers, and this cluster has none for it: give --archive calls");
   }
+  TERCET_TRY(tenancy_.withdrawals.bring_up_to_date(deployment));
   if (!deployment.by.tenant.empty()) {
     const Guest* replaced = deployment.replaces ? find_replaced(deployment) : nullptr;
     TERCET_TRY(tenancy_.house_check(deployment.spec, replaced ? &replaced->record.spec : nullptr));
@@ -463,6 +464,9 @@ void Deployer::seat(const std::string& name) {
     return finish(name, dedicated_to_another(*gateway));
   }
 
+  // Once more, since a token may have been replaced while this waited.
+  if (const Outcome<> current = tenancy_.withdrawals.bring_up_to_date(pending.deployment); !current)
+    return finish(name, tl::unexpected(current.error()));
   GuestSpec spec = deployment.spec;
   spec.born = context_.loop.wall_time();
   spec.slip_debt = inherited->debt;

@@ -21,6 +21,7 @@
 #include "controller/state/failure_detector.h"
 #include "controller/state/held_names.h"
 #include "controller/state/slip_shares.h"
+#include "controller/state/withdrawals.h"
 
 namespace tercet::controller {
 
@@ -38,6 +39,7 @@ class Deployer {
     const ArchiverSets& archivers;
     const Rebuilder& rebuilder;
     const HouseCheck& house_check;
+    const Withdrawals& withdrawals;
   };
 
   Deployer(const cluster::Context& context, const FailureDetector& detector, CommitChain& chain,

@@ -38,12 +38,13 @@ Controller::Controller(Context context, ControllerRecord self, std::shared_ptr<D
       proxy_(context_),
       detector_(context_, proxy_),
       mirror_(context_, keys::kState, std::bind_front(&Controller::follow, this)),
-      memory_(context_, mirror_, self_.id, std::move(disk)),
+      memory_(context_, mirror_, self_.id, disk),
+      lasting_(context_, mirror_, std::move(disk)),
       election_(context_, mirror_, self_,
                 [this](PulseRecord pulse, Store::Revision term, const std::string& reason) {
                   context_.log("elected leader: " + reason);
                   leader_ = std::make_unique<Leader>(context_, mirror_, detector_, memory_,
-                                                     house_check_, pulse, term);
+                                                     lasting_.records(), house_check_, pulse, term);
                   pulse_seen_at_ = context_.loop.now();
                 }),
       timer_(context_.loop.make_timer([this] { tick(); })) {}
@@ -73,6 +74,7 @@ Result<> Controller::join(const Advertise& advertise) {
 
 void Controller::follow(const std::vector<Store::Item>& changes) {
   for (const Store::Item& item : changes) {
+    lasting_.records().follow(item);
     if (item.key == keys::kPulse) pulse_seen_at_ = context_.loop.now();
     if (item.key == keys::kFormat) follow_format(item);
     if (item.key.starts_with(keys::kGuests)) memory_.note(item.key);
@@ -82,11 +84,7 @@ void Controller::follow(const std::vector<Store::Item>& changes) {
       uplink_->register_self();  // No node can dial it, so no leader would tell it to.
     }
     if (item.key == keys::kLeader && leader_ && item.modified > leader_->term()) step_down();
-    if (item.key.starts_with(keys::kTenants)) {
-      // No token works under a damaged record, which may have been revoking one.
-      note_tokens(item.key.substr(keys::kTenants.size()),
-                  context_.read<TenantRecord>(item).if_sound().value_or(TenantRecord{}));
-    }
+    if (item.key.starts_with(keys::kTenants)) note_tokens(item.key.substr(keys::kTenants.size()));
     for (const auto& [role, prefix] : keys::kRegisters) {
       if (!item.key.starts_with(prefix)) continue;
       detector_.enrol(role, item.key.substr(prefix.size()), incarnation_in(role, item));
@@ -117,6 +115,7 @@ void Controller::run_periodic_work(RealTime now) {
   if (!is_fit_) return;
   detector_.tick();
   memory_.tick();
+  lasting_.tick();
   if (!leader_) return election_.consider(judge_incumbent());
   leader_->tick();
   if (is_replaced()) return step_down();
@@ -314,28 +313,11 @@ void Controller::set_caller_token(const std::string& name, const TokenChange& ch
 void Controller::set_token(const std::string& tenant, const TokenChange& change, Done<> done,
                            const Actor& by) {
   if (!takes_command(done)) return;
-  const auto known = tokens_.find(tenant);
-  const TenantRecord before = known == tokens_.end() ? TenantRecord{} : known->second;
-  std::vector<std::string> hashes =
-      change.applied_to({before.token_hash, before.former_token_hash});
-  hashes.resize(2);
-  TenantRecord after{hashes[0], hashes[1]};
-  // The controller draws each token, so the last one may never have reached anybody, and the tenant
-  // may still be using the one before.
-  if (change.kind == TokenChange::Kind::kOverlap && !before.former_token_hash.empty()) {
-    constexpr size_t kMostOlderTokens = 14;
-    if (before.older_token_hashes.size() >= kMostOlderTokens) {
-      return done(refuse(Refusal::Kind::kConflict,
-                         "too many tokens of {} overlap: end the overlap first", tenant));
-    }
-    after.older_token_hashes = before.older_token_hashes;
-    after.older_token_hashes.insert(after.older_token_hashes.begin(), before.former_token_hash);
-  }
-  const auto on_stored = [this, tenant, after, done](const Outcome<>& outcome) {
-    if (outcome) note_tokens(tenant, after);
+  const auto on_stored = [this, tenant, done](const Outcome<>& outcome) {
+    note_tokens(tenant);
     done(outcome);
   };
-  leader_->commands().set_token(tenant, after, change.describe(), on_stored, by);
+  leader_->commands().set_token(tenant, change, on_stored, by);
 }
 
 void Controller::set_quota(const std::string& tenant, const Quota& changes, Done<> done,
@@ -351,13 +333,15 @@ bool Controller::take_deployment(const std::string& tenant) {
   return leads() && leader_->quotas().take_deployment(tenant);
 }
 
-void Controller::note_tokens(const std::string& tenant, const TenantRecord& tokens) {
+void Controller::note_tokens(const std::string& tenant) {
+  // No token works under a damaged record, which may have been revoking one.
+  const Store::Item item = lasting_.records().get(keys::kTenants + tenant);
+  const TenantRecord tokens = context_.read<TenantRecord>(item).if_sound().value_or(TenantRecord{});
   std::erase_if(tenants_, [&](const auto& entry) { return entry.second == tenant; });
   for (const std::string& hash : {tokens.token_hash, tokens.former_token_hash}) {
     if (!hash.empty()) tenants_[hash] = tenant;
   }
   for (const std::string& hash : tokens.older_token_hashes) tenants_[hash] = tenant;
-  tokens_[tenant] = tokens;
 }
 
 }  // namespace tercet::controller

@@ -15,6 +15,7 @@
 #include "controller/commands/status_snapshot.h"
 #include "controller/core/election.h"
 #include "controller/state/failure_detector.h"
+#include "controller/state/lasting_memory.h"
 #include "controller/state/lineage_memory.h"
 #include "controller/state/requests.h"
 
@@ -116,7 +117,7 @@ class Controller {
   cluster::Context telling_hosts(cluster::Context context);
   Result<> join(const Advertise& advertise);
   void follow(const std::vector<Store::Item>& changes);
-  void note_tokens(const std::string& tenant, const cluster::TenantRecord& tokens);
+  void note_tokens(const std::string& tenant);
   void follow_format(const Store::Item& item);
   void tick();
   void run_periodic_work(RealTime now);
@@ -134,11 +135,11 @@ class Controller {
   FailureDetector detector_;
   cluster::Mirror mirror_;
   LineageMemory memory_;
+  LastingMemory lasting_;
   HouseCheck house_check_ = [](GuestSpec&, const GuestSpec*) { return Outcome<>(); };
   bool is_fit_ = true;
   RealTime pulse_seen_at_;
-  std::map<std::string, std::string> tenants_;           // By the hash of their token.
-  std::map<std::string, cluster::TenantRecord> tokens_;  // By tenant.
+  std::map<std::string, std::string> tenants_;  // By the hash of their token.
   Election election_;
   RealTime next_resignation_;
   std::unique_ptr<Leader> leader_;

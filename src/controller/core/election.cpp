@@ -1,5 +1,7 @@
 #include "controller/core/election.h"
 
+#include <algorithm>
+
 #include "cluster/records/keys.h"
 #include "controller/policy/timings.h"
 
@@ -14,6 +16,13 @@ Election::Election(const Context& context, Mirror& mirror, const ControllerRecor
 void Election::stand_back() {
   next_challenge_ = context_.loop.now() + timings::kResignationGap;
   not_before_ = context_.loop.now() + 2 * timings::kLeaderTimeout;
+}
+
+bool Election::has_older_rival() const {
+  return std::ranges::any_of(mirror_.under(keys::kControllers), [&](const Store::Item& item) {
+    const Result<NodeRecord> rival = parse_record<NodeRecord>(*item.value);
+    return rival && rival->formats.newest < self_.formats.newest;
+  });
 }
 
 void Election::consider(Incumbent incumbent) {
@@ -36,7 +45,9 @@ void Election::consider(Incumbent incumbent) {
   const Duration timeout = incumbent == Incumbent::kBusy      ? timings::kBusyLeaderTimeout
                            : incumbent == Incumbent::kAnswers ? timings::kLeaderTimeout
                                                               : timings::kUnheardLeaderTimeout;
-  if (!own_name && !challenges && !is_newer && now - seen_at_ < timeout) return;
+  const Duration left = seen_at_ + timeout - now;
+  const bool is_due = left <= 0ns || (left <= timings::kNewerReleasesLead && has_older_rival());
+  if (!own_name && !challenges && !is_newer && !is_due) return;
   auto pulse = context_.read<PulseRecord>(item).if_sound();
   if (!pulse && is_of_another_release(*item.value)) return stand_back();
   // With a damaged pulse the last guest id is lost. The leader goes on from the highest in use.

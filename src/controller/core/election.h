@@ -33,6 +33,7 @@ class Election {
   void stand_back();
 
  private:
+  bool has_older_rival() const;
   void stand(const Store::Item& seen, cluster::PulseRecord pulse, std::string reason);
 
   const cluster::Context& context_;

@@ -10,8 +10,8 @@ namespace tercet::controller {
 using namespace cluster;
 
 Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& detector,
-               const LineageMemory& memory, const HouseCheck& house_check, PulseRecord pulse,
-               Store::Revision term)
+               const LineageMemory& memory, LastingRecords& lasting, const HouseCheck& house_check,
+               PulseRecord pulse, Store::Revision term)
     : context_(context),
       mirror_(mirror),
       detector_(detector),
@@ -24,6 +24,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
               .on_deposed = [this] { deposed_ = true; }}),
       actions_(context, mirror, chain_),
       state_(context, mirror, chain_),
+      lasting_(context, lasting, chain_),
       health_(std::bind_front(&FailureDetector::status_of, &detector), state_.fleet()),
       defragmenter_(context, state_, health_),
       standbys_(context, state_, health_),
@@ -43,10 +44,11 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       kept_specs_(context, mirror, detector, state_, modules_),
       deployer_(context, detector, chain_, state_, modules_,
                 {quotas_, names_, shares_, deadlines_, kept_specs_, formats_, stopper_, archivers_,
-                 rebuilder_, house_check},
+                 rebuilder_, house_check, withdrawals_},
                 health_, defragmenter_, standbys_, actions_),
       kept_(context, mirror, state_, memory),
-      rebuilder_(context, {mirror, detector, chain_, state_, health_, modules_, actions_, memory}),
+      rebuilder_(context, {mirror, detector, chain_, state_, health_, modules_, actions_, memory,
+                           archivers_, lasting_}),
       sweeper_(context, mirror),
       formats_(context, mirror, state_, rebuilder_),
       reporter_(context, mirror, detector, chain_, state_, health_, seats_, kept_, shares_,
@@ -54,7 +56,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       waiters_(context.loop, state_, reporter_),
       upgrader_(context, chain_, state_, modules_, quotas_, reporter_, actions_),
       commands_(context, {mirror, detector, chain_, state_, health_, seats_, gateways_, deployer_,
-                          stopper_, kept_, quotas_, waiters_, actions_, quarantine_}) {
+                          stopper_, kept_, quotas_, waiters_, actions_, quarantine_, lasting_}) {
   detector.begin_term(
       term, {.on_change = std::bind_front(&Leader::follow_node, this),
              .on_reports = std::bind_front(&Leader::take_reports, this),
@@ -144,6 +146,7 @@ void Leader::tick() {
     kept_specs_.tick();
     kept_.tick();
     rebuilder_.tick();
+    withdrawals_.tick();
     stopper_.tick();
     gateways_.tick();
     seats_.tick();
@@ -176,6 +179,7 @@ void Leader::follow(const std::vector<Store::Item>& changes) {
   }
   for (const Store::Item& item : changes) {
     damaged_.on_changed(item);
+    withdrawals_.follow(item);
     if (by_a_leader.contains(item.modified)) continue;
     for (const std::string* prefix : {&keys::kGuests, &keys::kSpecs}) {
       if (item.key.starts_with(*prefix)) quarantine_.on_changed(item.key.substr(prefix->size()));
@@ -257,6 +261,7 @@ void Leader::take_chunk(const HostId& from, const Chunk& chunk) {
 void Leader::tell_followers(const std::vector<Store::Write>& writes, Store::Revision revision) {
   detector_.note_commit(revision, chain_.led_at());
   env_keys_.on_commit(writes);
+  lasting_.on_commit(writes, revision);
   std::map<HostId, News> for_hosts;
   std::optional<News> for_gateways;
   for (const auto& [key, value] : writes) {

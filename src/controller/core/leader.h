@@ -28,8 +28,8 @@ class Leader {
  public:
   // The election wrote `pulse` at revision `term`.
   Leader(const cluster::Context& context, const cluster::Mirror& mirror, FailureDetector& detector,
-         const LineageMemory& memory, const HouseCheck& house_check, cluster::PulseRecord pulse,
-         Store::Revision term);
+         const LineageMemory& memory, cluster::LastingRecords& lasting,
+         const HouseCheck& house_check, cluster::PulseRecord pulse, Store::Revision term);
   ~Leader();
 
   Store::Revision term() const { return term_; }
@@ -89,6 +89,8 @@ class Leader {
   CommitChain chain_;
   ActionLog actions_;
   ClusterState state_;
+  LastingWriter lasting_;
+  Withdrawals withdrawals_{context_, state_, lasting_};
   Health health_;
   RepairQueue repairs_;
   Defragmenter defragmenter_;
@@ -118,7 +120,7 @@ class Leader {
   CommandHandler commands_;
   ArchiveRestorer archive_restorer_{
       context_, {mirror_, chain_, state_, archivers_, kept_specs_, stopper_, deployer_, waiters_}};
-  SiteRestorer site_restorer_{context_, {mirror_, chain_, state_, archivers_, quotas_}};
+  SiteRestorer site_restorer_{context_, {mirror_, chain_, state_, archivers_, quotas_, lasting_}};
 };
 
 }  // namespace tercet::controller

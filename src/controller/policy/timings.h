@@ -26,6 +26,8 @@ constexpr Duration kPulsePeriod = 250ms;
 constexpr Duration kLeaderTimeout = 1s;
 // The same if the leader does not answer on its link either: two missed pulses, and a little more.
 constexpr Duration kUnheardLeaderTimeout = 600ms;
+// A controller stands so much sooner than one of an older release, so that the latter never wins.
+constexpr Duration kNewerReleasesLead = 200ms;
 // A leader that was paused answers nobody until etcd confirms it, or for this long. By then it has
 // heard from its successor, if it has one, and else it is etcd that is away.
 constexpr Duration kWakingDoubt = 1s;

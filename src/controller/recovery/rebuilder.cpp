@@ -10,6 +10,7 @@
 #include "common/base/probe.h"
 #include "controller/policy/gateway_policy.h"
 #include "controller/policy/timings.h"
+#include "controller/recovery/lost_records.h"
 
 namespace tercet::controller {
 namespace {
@@ -77,10 +78,34 @@ void Rebuilder::on_holdings(const HostId& from, const Holdings& holdings) {
   for (const std::string& module : holdings.modules) round_->module_holders[module].push_back(from);
 }
 
+// For what was withdrawn or revoked under the lost etcd, in case no controller's disk is left.
+void Rebuilder::ask_archivers() {
+  next_poll_ = context_.loop.now() + timings::kPulsePeriod;
+  std::vector<ArchiverAddress> unheard = parts_.archivers.all();
+  std::erase_if(unheard, [&](const auto& archiver) { return archivers_heard_.contains(archiver); });
+  if (unheard.empty()) return;
+  const auto put_back = [this](archive::ArchiverPoll::Answers<archive::AskFormerSites> answers) {
+    for (auto& [archiver, sites] : answers) {
+      archivers_heard_.insert(archiver);
+      for (archive::SiteRecords& site : sites) {
+        // One archiver may be out of date, so its word lets nobody in.
+        std::erase_if(site.records,
+                      [](const auto& record) { return record.key.starts_with(keys::kTenants); });
+        LostRecords{context_, parts_.mirror, parts_.chain, parts_.lasting}.put_back(site);
+      }
+    }
+    poll_.reset();
+  };
+  poll_ = archive::ArchiverPoll::ask(context_.loop, context_.network, unheard,
+                                     archive::AskFormerSites{}, timings::kDiskQuestionPatience,
+                                     put_back);
+}
+
 void Rebuilder::tick() {
   const RealTime now = context_.loop.now();
   retriever_.tick();
-  if (round_ && (round_->awaited.empty() || now >= round_->deadline)) {
+  if (open_until_ && !poll_ && now >= next_poll_) ask_archivers();
+  if (round_ && ((round_->awaited.empty() && !poll_) || now >= round_->deadline)) {
     conclude(*std::exchange(round_, std::nullopt));
   }
   if (open_until_ && now >= *open_until_) {

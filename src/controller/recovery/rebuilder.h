@@ -16,6 +16,8 @@
 #include "controller/policy/evidence.h"
 #include "controller/recovery/testimony.h"
 #include "controller/state/action_log.h"
+#include "controller/state/archiver_sets.h"
+#include "controller/state/lasting_writer.h"
 #include "controller/state/lineage_memory.h"
 
 namespace tercet::controller {
@@ -31,6 +33,8 @@ class Rebuilder {
     ModuleStore& modules;
     ActionLog& actions;
     const LineageMemory& memory;
+    const ArchiverSets& archivers;
+    LastingWriter& lasting;
   };
 
   Rebuilder(const cluster::Context& context, const Parts& parts);
@@ -63,6 +67,7 @@ class Rebuilder {
     std::map<std::string, std::vector<LineageMemory::Bearer>> namesakes;  // Those that are proven.
   };
 
+  void ask_archivers();
   void weigh(Round& round);
   void conclude(Round round);
   void declare_all_listed();
@@ -79,6 +84,9 @@ class Rebuilder {
   const Parts parts_;
   ModuleRetriever retriever_;
   std::optional<Round> round_;
+  std::unique_ptr<archive::ArchiverPoll> poll_;
+  std::set<ArchiverAddress> archivers_heard_;
+  RealTime next_poll_ = RealTime::min();
   std::optional<RealTime> open_until_;  // While etcd has keys::kRebuilding.
   RealTime under_way_until_ = RealTime::min();
   bool are_all_listed_;  // Whether etcd has keys::kAllListed.

@@ -1,6 +1,7 @@
 #include "controller/recovery/site_restorer.h"
 
 #include "cluster/records/keys.h"
+#include "controller/recovery/lost_records.h"
 
 namespace tercet::controller {
 namespace {
@@ -67,14 +68,14 @@ Outcome<std::vector<ArchivedGuest>> SiteRestorer::restore(const Answers& answers
   return guests;
 }
 
-// Only once, or a repeat would bring back a token that has been withdrawn since.
+// Quotas only once, or a repeat would bring back one that has been changed since.
 void SiteRestorer::put_back_records(const archive::SiteRecords& site) {
   namespace keys = cluster::keys;
+  LostRecords{context_, parts_.mirror, parts_.chain, parts_.lasting}.put_back(site);
   const std::string mark = keys::kRestoredSites + site.site;
   if (parts_.mirror.get(mark).value) return;
   for (const auto& [key, value] : site.records) {
     if (parts_.mirror.get(key).value) continue;
-    if (key.starts_with(keys::kTenants)) parts_.chain.append({{key, value}});
     if (!key.starts_with(keys::kQuotas)) continue;
     if (const auto quota = cluster::parse_record<cluster::QuotaRecord>(value))
       (void)parts_.quotas.change(key.substr(keys::kQuotas.size()), *quota);

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "controller/state/archiver_sets.h"
+#include "controller/state/lasting_writer.h"
 #include "controller/state/quotas.h"
 
 namespace tercet::controller {
@@ -16,6 +17,7 @@ class SiteRestorer {
     const ClusterState& state;
     const ArchiverSets& archivers;
     Quotas& quotas;
+    LastingWriter& lasting;
   };
 
   SiteRestorer(const cluster::Context& context, const Dependencies& parts)

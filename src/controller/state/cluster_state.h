@@ -62,6 +62,9 @@ class ClusterState {
   void on_new_guest(std::function<void(GuestSpec&, Assignment&)> amend) {
     amend_new_guest_ = std::move(amend);
   }
+  // `note` may amend the step that writes a guest's settings. `before` is null for a new guest.
+  using OnNewSettings = std::function<void(const GuestSpec* before, const cluster::GuestRecord&)>;
+  void on_new_settings(OnNewSettings note) { note_new_settings_ = std::move(note); }
   // True if that is the key of the guest's environment, and it lacked it.
   bool take_env_key(GuestId id, ByteView key);
   void choose_gateway(GuestId id, const GatewayId& gateway);
@@ -149,6 +152,7 @@ class ClusterState {
   CommitChain& chain_;
   Format format_;
   std::function<void(GuestSpec&, Assignment&)> amend_new_guest_ = [](auto&, auto&) {};
+  OnNewSettings note_new_settings_ = [](auto*, auto&) {};
   std::map<GuestId, Guest> guests_;
   std::map<std::string, GuestId> names_;
   std::map<Tenant, std::set<GuestId>> by_tenant_;

@@ -39,6 +39,8 @@ const RecordKind* record_kind_of(const std::string& key) {
       {keys::kModules, check_parses<ModuleRecord>, "the module is kept: deploy it again"},
       {keys::kTenants, check_parses<TenantRecord>,
        "the tenant has no token until `tercet token` gives it one"},
+      {keys::kWithdrawn, check_parses<WithdrawnRecord>,
+       "a restore may bring back what was withdrawn: `tercet caller-token` begins it anew"},
       {keys::kQuotas, check_parses<QuotaRecord>,
        "set the tenant's whole quota again with `tercet token --keep`"},
   };

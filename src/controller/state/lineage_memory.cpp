@@ -5,8 +5,6 @@
 #include "cluster/membership/record_checks.h"
 #include "cluster/records/keys.h"
 #include "common/base/codec.h"
-#include "common/base/hash.h"
-#include "common/runtime/offload.h"
 #include "controller/policy/evidence.h"
 #include "controller/policy/timings.h"
 
@@ -25,9 +23,6 @@ struct RememberedGuest {
 };
 using Entries = std::vector<RememberedGuest>;
 
-constexpr const char* kFile = "lineages";
-constexpr const char* kNextFile = "lineages-next";
-constexpr size_t kMaxFileSize = 64 << 20;
 // Parsing is done on the thread that must notice failures.
 constexpr size_t kReadsPerTick = 128;
 // So is encoding. With this between two saves, it takes a fiftieth of that thread at any size.
@@ -37,54 +32,15 @@ constexpr size_t kMostUnlisted = 1024;
 // Inside the store's limit on one transaction.
 constexpr size_t kMostPublished = 2048;
 
-struct Stored {
-  Bytes entries;
-  uint64_t checksum = 0;
-
-  TERCET_FIELDS(entries, checksum)
-};
-
-Result<Entries> read_entries(Disk& disk) {
-  const auto file = disk.open(kFile);
-  TERCET_TRY(file);
-  const Result<uint64_t> size = (*file)->size();
-  TERCET_TRY(size);
-  if (*size == 0) return Entries();
-  Bytes bytes(std::min<uint64_t>(*size, kMaxFileSize), '\0');
-  TERCET_TRY((*file)->read(0, bytes));
-  const auto stored = decode<Stored>(ByteView(bytes));
-  const auto entries = stored && checksum(stored->entries) == stored->checksum
-                           ? decode<Entries>(ByteView(stored->entries))
-                           : std::nullopt;
-  if (!entries) return fail("it is damaged");
-  return *entries;
-}
-
-Result<> write_entries(Disk& disk, const Bytes& entries) {
-  const auto file = disk.open(kNextFile);
-  TERCET_TRY(file);
-  TERCET_TRY((*file)->truncate(0));
-  TERCET_TRY((*file)->write(0, encode(Stored{entries, checksum(entries)})));
-  TERCET_TRY((*file)->sync());
-  TERCET_TRY(disk.rename(kNextFile, kFile));
-  return disk.sync_names();
-}
-
 }  // namespace
 
 LineageMemory::LineageMemory(const Context& context, const Mirror& mirror, std::string id,
                              std::shared_ptr<Disk> disk)
-    : context_(context), mirror_(mirror), id_(std::move(id)), disk_(std::move(disk)) {
-  if (disk_) load();
-}
-
-void LineageMemory::load() {
-  const Result<Entries> entries = read_entries(*disk_);
-  if (!entries) {
-    return context_.log(fmt::format("cannot read the file {}, and so goes by etcd alone: {}", kFile,
-                                    entries.error().message));
-  }
-  for (const RememberedGuest& entry : *entries) {
+    : context_(context),
+      mirror_(mirror),
+      id_(std::move(id)),
+      file_(context, std::move(disk), "lineages") {
+  for (const RememberedGuest& entry : file_.load<RememberedGuest>()) {
     lineages_[entry.guest] = entry.lineage;
     if (!entry.name.empty()) bearers_[entry.name] = {entry.guest, entry.born};
   }
@@ -96,12 +52,12 @@ std::optional<LineageMemory::Bearer> LineageMemory::bearer_of(const std::string&
 }
 
 void LineageMemory::tick() {
-  if (!disk_ || mirror_.revision() == 0) return unread_.clear();
+  if (!file_.has_disk() || mirror_.revision() == 0) return unread_.clear();
   for (size_t reads = 0; reads < kReadsPerTick && !unread_.empty(); ++reads) {
     read(unread_.extract(unread_.begin()).value());
   }
   const RealTime now = context_.loop.now();
-  if (!is_saved_ && now >= save_at_) save();
+  if (file_.is_due()) save();
   if (!is_published_ && now >= publish_at_) publish();
 }
 
@@ -114,19 +70,19 @@ void LineageMemory::read(const std::string& key) {
   const bool was_ahead = before && ahead_.erase(before.mapped()) > 0;
   is_published_ &= !was_ahead;
   if (!record) {
-    is_saved_ &= bearers_.erase(name) == 0;
+    if (bearers_.erase(name) > 0) file_.mark_changed();
     return;
   }
   const GuestId guest = listed_[key] = record->spec.id;
   const Bearer bearer{guest, record->spec.born};
-  is_saved_ &= std::exchange(bearers_[name], bearer) == bearer;
+  if (std::exchange(bearers_[name], bearer) != bearer) file_.mark_changed();
   Lineage& lineage = lineages_[guest];
   if (!accounts_for(*record, lineage)) {
     ahead_.insert(guest);
     is_published_ = false;
   } else if (lineage != record->lineage) {
     lineage = record->lineage;
-    is_saved_ = false;
+    file_.mark_changed();
   }
 }
 
@@ -154,18 +110,7 @@ void LineageMemory::save() {
     entry.name = name;
     entry.born = bearer.born;
   }
-  is_saved_ = true;
-  save_at_ = RealTime::max();
-  offload(
-      context_.loop, Lane::kBulk,
-      [disk = disk_, bytes = encode(entries)] { return write_entries(*disk, bytes); },
-      lifetime_.guard([this](const Result<>& written) {
-        save_at_ = context_.loop.now() +
-                   (written ? std::ssize(lineages_) * kRestPerGuest : timings::kMemoryRetry);
-        is_saved_ &= written.has_value();
-        if (std::exchange(has_failed_to_save_, !written) || written) return;
-        context_.log(fmt::format("cannot write the file {}: {}", kFile, written.error().message));
-      }));
+  file_.save(encode(entries), std::ssize(entries) * kRestPerGuest);
 }
 
 // For the leader, which may have been away, or have a new disk.

@@ -20,8 +20,7 @@
 #include <vector>
 
 #include "cluster/membership/mirror.h"
-#include "common/runtime/disk.h"
-#include "common/runtime/lifetime.h"
+#include "controller/state/memory_file.h"
 
 namespace tercet::controller {
 
@@ -52,7 +51,6 @@ class LineageMemory {
   std::optional<Bearer> bearer_of(const std::string& name) const;
 
  private:
-  void load();
   void read(const std::string& key);
   void forget_the_oldest_unlisted();
   void save();
@@ -61,18 +59,14 @@ class LineageMemory {
   const cluster::Context& context_;
   const cluster::Mirror& mirror_;
   const std::string id_;
-  const std::shared_ptr<Disk> disk_;
+  MemoryFile file_;
   std::map<GuestId, Lineage> lineages_;
   std::map<std::string, Bearer> bearers_;  // By name. Each is among `lineages_`.
   std::set<std::string> unread_;
   std::map<std::string, GuestId> listed_;  // By key.
   std::set<GuestId> ahead_;                // Those that etcd lists with an older lineage.
-  bool is_saved_ = true;
   bool is_published_ = false;
-  bool has_failed_to_save_ = false;
-  RealTime save_at_;
   RealTime publish_at_;
-  Lifetime lifetime_;
 };
 
 }  // namespace tercet::controller

@@ -37,12 +37,20 @@ using Outcome = tl::expected<T, Refusal>;
 template <class T = void>
 using Done = std::function<void(Outcome<T>)>;
 
+// Of a restore from a file.
+struct BackupSource {
+  std::string tenant;  // Those of the guest that was backed up.
+  std::string name;
+  std::set<std::string> given_secrets;  // The labels of those that are not the file's.
+};
+
 struct Deployment {
   GuestSpec spec;  // The controller fills in `id`, `born`, the module and, if empty, `seed`.
   Bytes wasm;      // The caller has checked that it loads.
   std::vector<HostId> on;               // Empty to let the controller choose,
   std::optional<GatewayId> gateway;     // and likewise.
   std::shared_ptr<const Bytes> origin;  // For a restore, the backup's state. It is checked too.
+  std::optional<BackupSource> file;
   Format least_format = kOldestFormat;  // That the cluster must have for that state and the module.
   Actor by;                  // The operator is held to no quota but a tenant's number of guests.
   std::string caller_token;  // The text of a new one. It is not stored.

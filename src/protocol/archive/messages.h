@@ -190,7 +190,7 @@ struct SiteRecords {
   std::string site;  // Drawn once for each etcd.
   int64_t revision = 0;
   WallTime written;
-  std::vector<Record> records;  // Of tenants and quotas.
+  std::vector<Record> records;  // Quotas, and cluster::LastingRecords.
   std::vector<Guest> guests;    // Less those that a later site has taken over.
   TERCET_FIELDS(site, revision, written, records, guests)
 };

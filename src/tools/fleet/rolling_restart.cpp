@@ -164,6 +164,15 @@ Result<size_t> roll(const client::Cluster& cluster, const RollPlan& plan) {
       });
     });
   }
+  // But a controller of an older release must be gone before it can be left to lead.
+  uint8_t of_controllers = 0;
+  for (const api::ControllerView& controller : status->controllers)
+    of_controllers = std::max(of_controllers, controller.newest_format);
+  std::ranges::stable_partition(in_order, [&](const auto& place) {
+    return std::ranges::any_of(status->controllers, [&](const api::ControllerView& controller) {
+      return controller.machine == place.second && controller.newest_format < of_controllers;
+    });
+  });
   for (const auto& [zone, machine] : in_order) {
     const Result<> outcome = MachineRestart(cluster, plan, machine).run();
     if (!outcome) return fail("stopped at {}: {}", machine, outcome.error().message);

@@ -1,0 +1,62 @@
+#include "controller/state/lasting_writer.h"
+
+#include <algorithm>
+#include <set>
+
+namespace tercet::controller {
+
+using cluster::LastingRecords;
+
+Store::Item LastingWriter::get(const std::string& key) const {
+  const auto found = queued_.find(key);
+  return found == queued_.end() ? records_.get(key) : Store::Item{key, found->second};
+}
+
+// The calendar only orders changes that were made under two copies of etcd, each unknown to the
+// other. Whatever it shows, the number rises.
+cluster::RecordVersion LastingWriter::after(const cluster::RecordVersion& last) const {
+  const int64_t milliseconds = context_.loop.wall_time().time_since_epoch() / 1ms;
+  return {std::max(last.number + 1, milliseconds), chain_.revision()};
+}
+
+void LastingWriter::queue(const std::string& key, const std::optional<Bytes>& value) {
+  queued_[key] = value;
+  chain_.amend({{key, value}});
+}
+
+void LastingWriter::put_back(const std::string& key, const Bytes& value) {
+  const auto offered = LastingRecords::version_of(key, value);
+  const std::optional<Bytes> present = get(key).value;
+  const auto version = present ? LastingRecords::version_of(key, *present) : std::nullopt;
+  if (offered && (!present || (version && version->number < offered->number))) queue(key, value);
+}
+
+void LastingWriter::prune(const std::string& prefix, size_t most_bytes,
+                          const std::function<bool(const std::string&)>& may_go) {
+  constexpr size_t kMostAtOnce = 64;
+  std::set<std::tuple<int64_t, std::string, size_t>> by_age;
+  size_t bytes = 0;
+  const auto& all = records_.all();
+  for (auto at = all.lower_bound(prefix); at != all.end() && at->first.starts_with(prefix); ++at) {
+    const auto& [key, known] = *at;
+    if (queued_.contains(key) || !may_go(key)) continue;
+    by_age.emplace(known.version.number, key, known.value.size());
+    bytes += known.value.size();
+  }
+  for (size_t count = 0; count < kMostAtOnce && bytes > most_bytes; ++count) {
+    const auto [number, key, size] = by_age.extract(by_age.begin()).value();
+    queue(key, std::nullopt);
+    bytes -= size;
+  }
+}
+
+void LastingWriter::on_commit(const std::vector<Store::Write>& writes, Store::Revision revision) {
+  for (const auto& [key, value] : writes) {
+    const auto found = queued_.find(key);
+    if (found == queued_.end()) continue;
+    if (value) records_.learn(key, *value, revision);
+    if (found->second == value) queued_.erase(found);
+  }
+}
+
+}  // namespace tercet::controller

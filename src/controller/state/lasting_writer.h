@@ -1,0 +1,53 @@
+// How the leader reads and writes the records of cluster/membership/lasting_records.h. A read shows
+// the writes that still wait for etcd, so that no command builds on what another has just replaced.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/membership/lasting_records.h"
+#include "controller/state/commit_chain.h"
+
+namespace tercet::controller {
+
+class LastingWriter {
+ public:
+  LastingWriter(const cluster::Context& context, cluster::LastingRecords& records,
+                CommitChain& chain)
+      : context_(context), records_(records), chain_(chain) {}
+
+  Store::Item get(const std::string& key) const;
+  // A damaged record counts as an empty one.
+  template <class Record>
+  Record read(const std::string& key) const {
+    return context_.read<Record>(get(key)).if_sound().value_or(Record{});
+  }
+
+  // These join the step of the chain that was appended last.
+
+  // `record` has the version that was read, and is given the next.
+  template <class Record>
+  void write(const std::string& key, Record record) {
+    record.version = after(record.version);
+    queue(key, print_record(record));
+  }
+  // For a record of a lost etcd. It is left out unless it is newer than what there is.
+  void put_back(const std::string& key, const Bytes& value);
+  // Deletes the oldest under `prefix` that `may_go`, until those have at most `most_bytes`.
+  void prune(const std::string& prefix, size_t most_bytes,
+             const std::function<bool(const std::string& key)>& may_go);
+
+  void on_commit(const std::vector<Store::Write>& writes, Store::Revision revision);
+
+ private:
+  cluster::RecordVersion after(const cluster::RecordVersion& last) const;
+  void queue(const std::string& key, const std::optional<Bytes>& value);
+
+  const cluster::Context& context_;
+  cluster::LastingRecords& records_;
+  CommitChain& chain_;
+  std::map<std::string, std::optional<Bytes>> queued_;
+};
+
+}  // namespace tercet::controller

@@ -1,0 +1,44 @@
+// Keeps what has been withdrawn from a guest withdrawn: callers' tokens, secrets, certificates and
+// origins.
+//
+// A backup, an earlier moment of the archive and an old etcd all hold the settings of their time.
+// And going back is what follows a break-in, just after the stolen token has been replaced. So each
+// change leaves a fingerprint of what it withdrew, under the guest's tenant and name, in a record
+// that outlasts the guest and etcd. Only the tenant's own word puts such a setting in force again.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "controller/state/cluster_state.h"
+#include "controller/state/lasting_writer.h"
+
+namespace tercet::controller {
+
+class Withdrawals {
+ public:
+  static constexpr size_t kMostOfName = 1024;
+
+  Withdrawals(const cluster::Context& context, ClusterState& state, LastingWriter& lasting);
+
+  // Call it for every start. A restored guest gets the present token in place of a withdrawn one,
+  // and loses whatever else was withdrawn. A file with a withdrawn secret is refused.
+  Outcome<> bring_up_to_date(Deployment& deployment) const;
+  // With each change that the mirror has taken.
+  void follow(const Store::Item& item);
+  // Gives the present token back to guests that an old etcd lists with a withdrawn one.
+  void tick();
+
+ private:
+  void note(const GuestSpec* before, const cluster::GuestRecord& after);
+  Outcome<> apply(const cluster::WithdrawnRecord& record, Deployment& deployment) const;
+  std::set<std::string> fingerprints_of(const GuestSpec& spec) const;
+  std::string fingerprint_of(const GuestSecret& secret) const;
+
+  const cluster::Context& context_;
+  ClusterState& state_;
+  LastingWriter& lasting_;
+  std::set<std::string> unchecked_;  // Names.
+};
+
+}  // namespace tercet::controller

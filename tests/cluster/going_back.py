@@ -1,0 +1,36 @@
+"""The ways in which a cluster's control plane goes back in time."""
+
+import json
+import shutil
+
+from harness import wait_until
+from shops import ShopTest
+
+
+class GoingBack(ShopTest):
+    def copy(self, *parts):
+        """Of the cluster's folder, such as "etcd" and "controllers"."""
+        self.cluster.kill("e1", *self.cluster.ids("c"))
+        for part in parts:
+            shutil.copytree(self.cluster.folder / part, self.cluster.folder / f"old-{part}")
+        self.cluster.up()
+
+    def put_back(self, *parts):
+        """Their nodes must be down."""
+        for part in parts:
+            shutil.rmtree(self.cluster.folder / part)
+            (self.cluster.folder / f"old-{part}").rename(self.cluster.folder / part)
+
+    def wipe(self, *parts):
+        for part in parts:
+            shutil.rmtree(self.cluster.folder / part)
+            (self.cluster.folder / part).mkdir(mode=0o700)
+
+    def rebuild(self, *flags):
+        """Returns what it says of each guest."""
+        done = self.cluster.run("rebuild", "--dir", self.cluster.folder, "--json", *flags, check=False)
+        self.assertTrue(done.stdout, done.stderr)
+        return json.loads(done.stdout)["guests"]
+
+    def await_reason(self, name, words):
+        wait_until(f"the status says {words}", lambda: words in self.cluster.guest(name)["reason"])

@@ -1,0 +1,174 @@
+"""Every kind of credential is withdrawn, and then the cluster goes back in each way that it can."""
+
+import concurrent.futures
+import datetime
+import json
+import time
+
+from going_back import GoingBack
+from harness import ClusterTest, fresh_key, request, tercet, wait_until
+from notifier_cases import Merchant
+
+PARTNER = "https://partner.invalid"
+
+
+class Withdrawn(GoingBack):
+    def setUp(self):
+        cluster = self.start(hosts=6, archivers=1)
+        self.dropped, self.kept = self.enterContext(Merchant()), self.enterContext(Merchant())
+        self.backup, self.fresh, leaked = (cluster.folder / name for name in ("backup", "fresh", "leaked"))
+        self.fresh.write_text("fresh")
+        leaked.write_text("leaked")
+        node = cluster.folder / "credentials/nodes/g1"
+        (pem := cluster.folder / "client.pem").write_text((node / "node.crt").read_text() + (node / "node.key").read_text())
+        for tenant in ("ann", "bob"):
+            cluster.run("token", tenant, "--out", cluster.folder / f"leaked-{tenant}.json")
+        cluster.deploy("shop", "notifier", "--tenant=ann", "--env=VERSION=1", "--retention-hours=1", "--caller-token=leaked",
+                       f"--secret=replaced={leaked}", f"--secret=removed={leaked}", f"--client-cert={PARTNER}={pem}",
+                       *(f"--allow-call={origin}" for origin in (self.dropped.origin, self.kept.origin, PARTNER)))
+        self.assertEqual(self.ask("/charge", self.dropped.origin, "leaked").status, 200)
+        self.await_archived()
+        cluster.run("backup", "shop", self.backup)
+        self.moment = datetime.datetime.now(datetime.timezone.utc).isoformat()
+        time.sleep(1)
+        self.copy("etcd", "controllers")
+        cluster.await_whole()
+
+        cluster.run("caller-token", "shop", self.fresh)
+        cluster.run("upgrade", "shop", f"--secret=replaced={self.fresh}", "--unset-secret=removed",
+                    f"--unset-client-cert={PARTNER}", f"--allow-call={self.kept.origin}", f"--allow-call={PARTNER}")
+        cluster.run("token", "ann", "--out", cluster.folder / "fresh-ann.json")
+        cluster.run("token", "bob", "--revoke")
+        cluster.run("revoke", "stolen", "--force")
+        # A call leaves only once the archiver has synced.
+        self.assertEqual(self.ask("/charge", self.kept.origin).status, 200)
+
+    def ask(self, path, body, token="fresh", name="shop"):
+        return self.cluster.insist(name, "POST", path, body, fresh_key() | {"Authorization": f"Bearer {token}"})
+
+    def works(self, file):
+        return tercet("status", "--cluster", self.cluster.folder / file, check=False).returncode == 0
+
+    def check(self, name="shop"):
+        cluster = self.cluster
+        if cluster.guest(name)["awaits_review"]:
+            cluster.run("calls", name, "--release")
+        cluster.await_whole()
+        tokens = [token for token in ("leaked", "fresh") if self.ask("/get", "x", token, name).status == 200]
+        before = len(self.kept.posts)
+        for merchant in (self.dropped, self.kept):
+            self.ask("/charge", merchant.origin, tokens[0], name)
+        self.assertEqual({
+            "callers' tokens": tokens,
+            "secret": self.ask("/secret", "replaced", tokens[0], name).body,
+            "secrets and certificates": [secret["name"] for secret in cluster.guest(name)["secrets"]],
+            "calls": (len(self.dropped.posts) - 1, len(self.kept.posts) - before),
+            "tenants' tokens": [file for file in ("leaked-ann.json", "leaked-bob.json") if self.works(file)],
+            "is revoked": b'"stolen"' in cluster.admin("c1", "GET", "/v1/revoked").body,
+        }, {
+            "callers' tokens": ["fresh"], "secret": b"fresh", "secrets and certificates": ["replaced"], "calls": (0, 1),
+            "tenants' tokens": [], "is revoked": True,
+        })
+
+    def restore_the_file(self, name):
+        flags = []
+        for flag in (f"--unset-client-cert={PARTNER}", f"--secret=replaced={self.fresh}", "--unset-secret=removed"):
+            self.assertRefused(self.cluster.run("restore", name, self.backup, *flags, check=False), "since that backup")
+            flags.append(flag)
+        self.cluster.run("restore", name, self.backup, *flags)
+        self.check(name)
+
+    def test_an_earlier_moment_in_its_place(self):
+        self.cluster.run("restore", "shop", "--until", self.moment, "--replace")
+        self.check()
+
+    def test_an_earlier_moment_after_a_continuation_and_a_stop(self):
+        self.cluster.run("restore", "shop", "--from-archive", "--replace")
+        self.check()
+        self.cluster.run("stop", "shop", "--yes")
+        self.cluster.run("restore", "shop", "--until", self.moment)
+        self.check()
+
+    def test_a_file_after_a_stop(self):
+        self.cluster.run("stop", "shop", "--yes")
+        self.restore_the_file("shop")
+
+    def test_a_file_under_another_name(self):
+        self.restore_the_file("copy")
+
+    def test_the_tenant_can_give_a_withdrawn_credential_again(self):
+        leaked = self.cluster.folder / "leaked"
+        self.cluster.run("stop", "shop", "--yes")
+        self.cluster.run("restore", "shop", self.backup, "--caller-token=leaked", f"--secret=replaced={leaked}",
+                         f"--secret=removed={leaked}", f"--unset-client-cert={PARTNER}")
+        self.cluster.run("calls", "shop", "--release")
+        self.cluster.kill("c1")
+        self.cluster.up()
+        self.assertEqual(self.ask("/secret", "replaced", "leaked").body, b"leaked")
+
+    def test_an_old_etcd(self):
+        self.cluster.down()
+        self.put_back("etcd")
+        self.wipe("archive/a1")
+        self.cluster.up()
+        self.check()
+        self.assertTrue(self.works("fresh-ann.json"))
+
+    def test_an_old_etcd_and_an_old_controller(self):
+        self.cluster.down()
+        self.put_back("etcd", "controllers")
+        self.cluster.up()
+        self.check()
+        self.assertTrue(self.works("fresh-ann.json"))
+
+    def test_a_rebuild(self):
+        self.cluster.down()
+        self.wipe("etcd", "archive/a1")
+        self.rebuild()
+        self.check()
+
+    def test_a_rebuild_with_a_new_controller(self):
+        self.cluster.down()
+        self.wipe("etcd", "controllers")
+        self.rebuild()
+        self.check()
+
+    def test_a_lost_site(self):
+        self.destroy_site()
+        self.cluster.up()
+        self.cluster.run("restore", "--site")
+        self.check()
+        self.assertTrue(self.works("fresh-ann.json"))
+        self.restore_the_file("copy")
+
+
+class Races(GoingBack):
+    def test_a_token_that_is_replaced_during_a_replay_stays_replaced(self):
+        cluster = self.start(hosts=3, archivers=1)
+        cluster.deploy("shop", "payments", "--caller-token=leaked")
+        for _ in range(60):
+            cluster.insist("shop", "POST", "/transfer", {"from": 2, "to": 2, "amount": 1, "work": 100_000_000},
+                           fresh_key() | {"Authorization": "Bearer leaked"})
+        epoch = cluster.guest("shop")["epoch"]
+        (file := cluster.folder / "token").write_text("fresh")
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            restore = pool.submit(cluster.run, "restore", "shop", "--from-archive", "--replace")
+            wait_until("the original is held", lambda: restore.done() or cluster.guest("shop")["epoch"] != epoch)
+            cluster.run("caller-token", "shop", file)
+            restore.result()
+        wait_until("the leaked token is refused", lambda: cluster.insist(
+            "shop", "GET", "/total", headers={"Authorization": "Bearer leaked"}).status == 401)
+
+
+class TenantsRace(ClusterTest):
+    def test_a_revocation_is_not_undone_by_an_overlap_beside_it(self):
+        cluster = self.start(hosts=3, archivers=0, etcd_members=3)
+        stolen = cluster.folder / "stolen.json"
+        commands = [("--revoke",), ("--overlap", "--out", cluster.folder / "next.json")]
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            for _ in range(100):
+                cluster.run("token", "ann", "--out", stolen)
+                commands.reverse()
+                list(pool.map(lambda words: cluster.run("token", "ann", *words), commands))
+                token = json.loads(stolen.read_text())["token"]
+                self.assertEqual(request("GET", cluster.nodes["c1"]["admin_url"] + "/v1/guests", token=token).status, 401)
