@@ -3,6 +3,7 @@
 import concurrent.futures
 import datetime
 import json
+import signal
 import time
 
 from going_back import GoingBack
@@ -44,7 +45,7 @@ class Withdrawn(GoingBack):
         self.assertEqual(self.ask("/charge", self.kept.origin).status, 200)
 
     def ask(self, path, body, token="fresh", name="shop"):
-        return self.cluster.insist(name, "POST", path, body, fresh_key() | {"Authorization": f"Bearer {token}"})
+        return self.cluster.insist(name, "POST", path, body, {"Authorization": f"Bearer {token}"})
 
     def works(self, file):
         return tercet("status", "--cluster", self.cluster.folder / file, check=False).returncode == 0
@@ -160,7 +161,20 @@ class Races(GoingBack):
             "shop", "GET", "/total", headers={"Authorization": "Bearer leaked"}).status == 401)
 
 
-class TenantsRace(ClusterTest):
+class OperatorsRace(ClusterTest):
+    def test_of_three_revocations_that_wait_for_etcd_together_only_one_passes(self):
+        cluster = self.start(hosts=3, archivers=0)
+        cluster.deploy("shop")
+        cluster.await_whole()
+        cluster.send(signal.SIGSTOP, "e1")
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            orders = pool.map(lambda host: cluster.run("revoke", host, check=False), cluster.ids("h"))
+            time.sleep(0.3)
+            cluster.send(signal.SIGCONT, "e1")
+        revoked = [host for host, done in zip(cluster.ids("h"), orders) if done.returncode == 0]
+        cluster.await_exit(*revoked)
+        self.assertLessEqual(len(revoked), 1)
+
     def test_a_revocation_is_not_undone_by_an_overlap_beside_it(self):
         cluster = self.start(hosts=3, archivers=0, etcd_members=3)
         stolen = cluster.folder / "stolen.json"

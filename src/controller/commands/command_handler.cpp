@@ -225,15 +225,17 @@ void CommandHandler::revoke(const std::string& node, Done<> done, const Actor& b
         "{} nodes are revoked, and no more can be: `tercet rotate authority` shuts one out too",
         kMaxRevoked));
   }
+  // Not even by force.
   const auto could_lead = [&](const Store::Item& item) {
     const std::string id = item.key.substr(keys::kControllers.size());
-    return id != node && !parts_.mirror.get(keys::kRevoked + id).value;
+    return id != node && !guard().is_revoked(id);
   };
   if (std::ranges::none_of(parts_.mirror.under(keys::kControllers), could_lead)) {
     return done(refuse(Kind::kConflict, "{} is the only controller: start another first", node));
   }
   context_.log(fmt::format("an operator revokes {}", node));
-  parts_.chain.append({{keys::kRevoked + node, revocation_under(context_.seal_key)}});
+  parts_.chain.append({});
+  parts_.lasting.offer(keys::kRevoked + node, revocation_under(context_.seal_key));
   note({"revoke", node}, std::move(done), by);
 }
 

@@ -41,7 +41,8 @@ class CommandHandler {
       : context_(context), parts_(parts) {}
 
   RemovalGuard guard() const {
-    return {parts_.mirror, parts_.detector, parts_.state, parts_.health, parts_.kept};
+    return {parts_.mirror, parts_.detector, parts_.state,
+            parts_.health, parts_.kept,     parts_.lasting};
   }
 
   void deploy(Deployment deployment, Done<GuestStatus> done);

@@ -8,7 +8,7 @@
 namespace tercet::controller {
 
 bool RemovalGuard::is_revoked(const std::string& node) const {
-  return mirror.get(cluster::keys::kRevoked + node).value.has_value();
+  return lasting.get(cluster::keys::kRevoked + node).value.has_value();
 }
 
 Outcome<> RemovalGuard::check_node(const std::string& node, Removal removal) const {

@@ -8,6 +8,7 @@
 
 #include "controller/recovery/kept_replicas.h"
 #include "controller/state/failure_detector.h"
+#include "controller/state/lasting_writer.h"
 
 namespace tercet::controller {
 
@@ -20,12 +21,14 @@ struct RemovalGuard {
   const ClusterState& state;
   const Health& health;
   const KeptReplicas& kept;
+  const LastingWriter& lasting;
 
   Outcome<> check_node(const std::string& node, Removal removal) const;
   Outcome<> check_move(const std::string& guest, const GatewayId& to) const;
+  // Also if that still waits for etcd.
+  bool is_revoked(const std::string& node) const;
 
  private:
-  bool is_revoked(const std::string& node) const;
   Outcome<> check_seats(const HostId& host, Removal removal) const;
   Outcome<> check_unlisted_replicas(const HostId& host) const;
   Outcome<> check_log_is_elsewhere(const Guest& guest) const;

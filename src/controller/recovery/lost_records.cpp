@@ -27,7 +27,7 @@ void LostRecords::put_back(const archive::SiteRecords& site) const {
     if (!cluster::LastingRecords::covers(key) || lasting.get(key).value == value) continue;
     if (key.starts_with(revoked) && !still_holds(key.substr(revoked.size()), value)) continue;
     chain.append({});
-    lasting.put_back(key, value);
+    lasting.offer(key, value);
   }
 }
 

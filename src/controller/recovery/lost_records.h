@@ -1,8 +1,8 @@
 // Puts back the cluster::LastingRecords that archivers have kept of a lost etcd.
 #pragma once
 
+#include "cluster/archive/archiver_poll.h"
 #include "controller/state/lasting_writer.h"
-#include "protocol/archive/messages.h"
 
 namespace tercet::controller {
 

@@ -24,7 +24,7 @@ void LastingWriter::queue(const std::string& key, const std::optional<Bytes>& va
   chain_.amend({{key, value}});
 }
 
-void LastingWriter::put_back(const std::string& key, const Bytes& value) {
+void LastingWriter::offer(const std::string& key, const Bytes& value) {
   const auto offered = LastingRecords::version_of(key, value);
   const std::optional<Bytes> present = get(key).value;
   const auto version = present ? LastingRecords::version_of(key, *present) : std::nullopt;

@@ -32,8 +32,8 @@ class LastingWriter {
     record.version = after(record.version);
     queue(key, print_record(record));
   }
-  // For a record of a lost etcd. It is left out unless it is newer than what there is.
-  void put_back(const std::string& key, const Bytes& value);
+  // The value is left out unless it is newer than what there is.
+  void offer(const std::string& key, const Bytes& value);
   // Deletes the oldest under `prefix` that `may_go`, until those have at most `most_bytes`.
   void prune(const std::string& prefix, size_t most_bytes,
              const std::function<bool(const std::string& key)>& may_go);
