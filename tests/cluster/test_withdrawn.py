@@ -155,6 +155,7 @@ class Races(GoingBack):
         with concurrent.futures.ThreadPoolExecutor() as pool:
             restore = pool.submit(cluster.run, "restore", "shop", "--from-archive", "--replace")
             wait_until("the original is held", lambda: restore.done() or cluster.guest("shop")["epoch"] != epoch)
+            time.sleep(0.4)  # Until the replay has read its settings.
             cluster.run("caller-token", "shop", file)
             restore.result()
         wait_until("the leaked token is refused", lambda: cluster.insist(
