@@ -1,6 +1,7 @@
 package tercet
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"sync"
@@ -15,7 +16,7 @@ var waiting struct {
 	stop  func() error
 	save  func() error
 	timer func(*Tx, Timer) error
-	work  int // How many functions of Go have yet to return.
+	work  int // Functions of Go that have yet to return, and calls that wait their turn.
 }
 
 // Once this is closed no call leaves, and no deadline waits for the gateway.
@@ -68,7 +69,7 @@ func dispatch(next event) {
 		close(saveBegan)
 		isSaving.Store(true)
 		// This goroutine must go on, for a job that is stopping may await a result.
-		go stopAndSave(stop, save)
+		go stopAndSave(stop, save, checkAllIsBooked)
 	}
 	// The last program may have left a call open.
 	if result != nil {
@@ -107,17 +108,34 @@ func call(cancelled <-chan struct{}, method, url, headers string, body []byte, t
 	if err := watchEvents(); err != nil {
 		return nil, err
 	}
-	for pause := time.Millisecond; ; pause *= 2 {
-		result, err := tryCall(method, url, headers, body, timeout)
-		if err != ErrInTransaction || pause > patienceWithTransaction {
-			return result, err
-		}
+	result, err := tryCall(method, url, headers, body, timeout)
+	if err != ErrInTransaction {
+		return result, err
+	}
+	countWork(1)
+	defer countWork(-1)
+	for pause := time.Millisecond; err == ErrInTransaction && pause <= patienceWithTransaction; pause *= 2 {
 		select {
 		case <-time.After(pause):
+			result, err = tryCall(method, url, headers, body, timeout)
 		case <-cancelled:
 			return nil, err
 		}
 	}
+	return result, err
+}
+
+// Calls that may write and that have left, by their results' channels, while goroutines await them.
+var unbooked sync.Map
+
+func checkAllIsBooked() (err error) {
+	unbooked.Range(func(_, call any) bool {
+		if !call.(limit).isGivenUp() {
+			err = errors.New("tercet: a call is still open, whose result would be lost: raise --time-limit")
+		}
+		return err == nil
+	})
+	return err
 }
 
 func tryCall(method, url, headers string, body []byte, timeout int64) (<-chan event, error) {

@@ -69,6 +69,10 @@ func (transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
+	if method != http.MethodGet && method != http.MethodHead && !isSaving.Load() {
+		unbooked.Store(result, limit)
+		defer unbooked.Delete(result)
+	}
 	var ended event
 	select {
 	case ended = <-result:

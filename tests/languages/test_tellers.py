@@ -1,6 +1,6 @@
 """No payment is lost to a transaction that waits, to an upgrade or to garbage."""
 
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from harness import BUILD, ClusterTest, Outside, wait_until
 
@@ -63,6 +63,25 @@ class Tellers(ClusterTest):
         self.bank.answering.set()
         self.upgrade("--time-limit=60s")
         self.assertEqual((len(self.charges), self.ask("/booked").body), (2, b"++"))
+
+    def test_a_save_in_go_does_not_drop_the_result_of_a_charge(self):
+        self.serve("teller-go", "--env=SAVES=1")
+        self.ask("/book")
+        self.ask("/settle")
+        wait_until("the bank is asked", lambda: self.charges)
+        self.assertRefused(self.upgrade("--time-limit=1s", check=False), "as it saved")
+        self.bank.answering.set()
+        wait_until("it is booked", lambda: self.ask("/booked").body == b"++")
+
+    def test_an_upgrade_waits_for_a_go_call_that_waits_for_a_transaction(self):
+        self.serve("teller-go")
+        self.ask("/settle-beside")
+        wait_until("the bank is asked", lambda: self.charges)
+        upgrade = self.pool.submit(self.upgrade, "--time-limit=60s")
+        wait_until("requests wait", lambda: wait([self.pool.submit(self.ask, "/booked")], 1).not_done)
+        self.bank.answering.set()
+        upgrade.result()
+        self.assertEqual(self.ask("/booked").body, b"++")
 
     def test_an_upgrade_waits_for_a_promise_of_wait_until(self):
         self.serve("teller")

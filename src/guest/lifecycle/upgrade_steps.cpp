@@ -26,10 +26,15 @@ bool ends_its_own_jobs(const guest::Process& process) {
 }
 
 // A program on the bare interface books the results of calls that the last one has left open. The
-// runtimes of Go, Rust and JavaScript drop them. Only Go's OnStop says that it has given a call up.
+// runtimes of Go, Rust and JavaScript drop them. But a save in Go may give a call up. OnStop
+// promises that, and an SDK of format 5 checks it.
 bool must_book_its_calls(const guest::Process& process) {
-  const bool is_go = process.is_server() && process.executable().imports_check_input;
-  return is_go ? !ends_its_own_jobs(process) : process.save_wish() >= SaveWish::kEvenAtAPoll;
+  const guest::Executable& executable = process.executable();
+  const SaveWish wish = process.save_wish();
+  if (!process.is_server() || !executable.imports_check_input)
+    return wish >= SaveWish::kEvenAtAPoll;
+  return wish == SaveWish::kWhenItBlocks ? executable.least_format < Format::kFifth
+                                         : !ends_its_own_jobs(process);
 }
 
 // One that has saved and polled may be back at its usual work, which the new program will do again.

@@ -6,6 +6,7 @@ import (
 	"log"
 	"net/http"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 
@@ -56,6 +57,12 @@ func route(reply http.ResponseWriter, request *http.Request) {
 		})
 	case "/settle":
 		go func() { charge(); charge(); book(nothing) }()
+	case "/settle-beside":
+		go func() {
+			charge()
+			go func() { charge(); book(nothing) }()
+			book(func() error { runtime.Gosched(); return nil })
+		}()
 	case "/report":
 		log.Print("waiting")
 		for booked := []byte{}; len(booked) < 2; time.Sleep(20 * time.Millisecond) {
@@ -77,6 +84,9 @@ func route(reply http.ResponseWriter, request *http.Request) {
 }
 
 func main() {
+	if os.Getenv("SAVES") != "" {
+		tercet.OnUpgrade(nothing)
+	}
 	listener, _ := tercet.Listen()
 	log.Fatal(http.Serve(listener, http.HandlerFunc(route)))
 }
