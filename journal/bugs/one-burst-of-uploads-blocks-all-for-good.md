@@ -4,12 +4,12 @@ Script: `one-burst-of-uploads-blocks-all-for-good`
 
 Found by: a model's outside check of overload.
 
-**How it showed.** No request of over 4 KiB was answered while clients retried.
+**How it showed.** A minute after a burst, none of 100 requests a second was answered.
 
-**Cause.** Turns were booked 10 s ahead, for clients that had gone by then.
+**Cause.** Retries kept the line 10 s long, so every turn went to a client that had gone. Its close lies behind its unread body, so that shows only after its turn.
 
-**Mend.** A line that stays above 1 s for 10 s is held to 1 s until it empties. Watching for closes was not tried: a close waits behind the unread body.
+**Mend.** A connection reports a turn whose client left unanswered. Once half of 10 s' allowance has gone so, the line is held to 1 s until it has emptied. The first mend did that to any line that stayed long, and so refused patient clients too.
 
-**Test.** `ALineThatRetriesKeepLongIsCutToASecond`
+**Test.** `ALineThatRetriesKeepLongIsCutToASecond`, `ClientsThatWaitAreNotRefusedHoweverLongTheyKeepALine`
 
-**Cost.** Recovery takes up to 20 s. Patient clients in a lasting overload get 429 too.
+**Cost.** While most clients give up, a patient one may get 429 too.

@@ -10,6 +10,6 @@ Found by: a model's outside check of clients and connectors.
 
 **Mend.** `max_fails=0`, and a third try for a request that was not sent.
 
-**Test.** None in the repository.
+**Test.** `Clients.a_slow_guests_timeouts_take_no_gateway_out_of_nginx`
 
 **Cost.** A dead gateway is tried in its turn, for up to 1 s.

@@ -260,6 +260,17 @@ class Clients(ClusterTest):
                 wait_until(f"{name} answers them", lambda: ask(name, "release").status == 200)
             self.assertEqual([each.result().status for each in waiting], [200] * len(waiting))
 
+    def test_a_slow_guests_timeouts_take_no_gateway_out_of_nginx(self):
+        self.add_guest("unlisted", "--reply-timeout=120s")
+        for name in ("shop", "unlisted"):
+            self.await_guest(name)
+        nginx = self.proxies["nginx"]
+        with concurrent.futures.ThreadPoolExecutor(9) as pool:
+            waiting = [pool.submit(self.ask, nginx, "/g/unlisted/hold", "POST", token=TOKEN, timeout=150,
+                                   body="description=7") for _ in range(9)]
+        self.assertEqual([each.result().status for each in waiting], [504] * 9)
+        self.assertEqual(self.ask(nginx, "/g/shop/counts", token=TOKEN).status, 200)
+
     def test_a_guest_cannot_have_a_proxy_send_another_request(self):
         self.await_guest("shop")
         for proxy in self.proxies.values():

@@ -111,8 +111,8 @@ def fresh_key():
     return {"Idempotency-Key": str(uuid.uuid4())}
 
 
-def uuid7():
-    stamp = f"{time.time_ns() // 10**6:012x}"
+def uuid7(ahead=0):
+    stamp = f"{time.time_ns() // 10**6 + 1000 * ahead:012x}"
     return {"Idempotency-Key": f"{stamp[:8]}-{stamp[8:]}-7000-8000-{uuid.uuid4().hex[:12]}"}
 
 

@@ -25,7 +25,7 @@ class Forks(ShopTest):
         self.assertEqual((self.post(1, key).status, self.bank.arrivals), (423, [1]))
         self.assertEqual(self.post(3, {}).status, 503)
         self.assertIn("--accept-keys", cluster.run("calls", "shop", "--release").stdout)
-        self.assertEqual(self.charge(2, uuid7()).status, 200)
+        wait_until("a later key is taken", lambda: self.charge(2, uuid7(ahead=298)).status == 200)
         cluster.kill("g1")
         cluster.up()
         for headers in (key, key | {"Prefer": "respond-async"}):
@@ -81,7 +81,7 @@ class Forks(ShopTest):
         calls("--decisions", file)
         calls("--send", f"{number[401]},{number[402]}-{number[404]}")
         calls("--answer=all", "--status=200")
-        calls("--release")
+        calls("--accept-keys")
         self.assertEqual(cluster.insist("shop", "POST", "/", None, uuid7()).body, b"205 395 2")
         self.assertEqual(sorted(self.bank.arrivals), [1, 2, 3, 4, 5, 401, 402, 403, 404])
 

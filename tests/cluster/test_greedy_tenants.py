@@ -31,7 +31,7 @@ class Documents(Outside.Handler):
 
 
 class Fetching(Greed):
-    """The guest keeps 256 calls open, each for a document of 1 MiB."""
+    """The guest keeps thousands of calls open, each for a document of 1 MiB."""
 
     def begin(self, *flags):
         self.start(hosts=3)
@@ -56,6 +56,11 @@ class Fetching(Greed):
         answered = self.await_results(6)["answered"]
         self.assertLessEqual(answered, 2 + 2 * (time.monotonic() - began))
         self.assertLess(self.mebibytes("g1", "VmHWM"), 200)
+
+    def test_little_is_read_of_the_responses_that_wait(self):
+        self.begin("--bandwidth-mib=2")
+        self.await_results(12)
+        self.assertLess(self.mebibytes("g1", "VmHWM"), 150)
 
     @quiet
     def test_results_that_the_guest_leaves_untaken_wait_outside_its_hosts_and_none_is_lost(self):

@@ -149,7 +149,7 @@ class Script final : http::ConnectionOwner {
     TERCET_CHECK(unanswered_.size() <= kLimits.pipeline);
     if (choose(2) == 0) answer_one();
   }
-  std::optional<RealTime> pace(const Request&, size_t, const http::Responder&) override {
+  std::optional<http::Server::Turn> pace(const Request&, size_t, const http::Responder&) override {
     const std::optional<RealTime> turns[] = {RealTime::min(), RealTime::max(), std::nullopt};
     return turns[choose(std::size(turns))];
   }

@@ -70,8 +70,8 @@ class Session final : http::ConnectionOwner, front::Directory {
     is_head_.push_back(request.method == "HEAD");
     front_.handle(request, std::move(responder));
   }
-  std::optional<RealTime> pace(const Request& head, size_t,
-                               const http::Responder& responder) override {
+  std::optional<http::Server::Turn> pace(const Request& head, size_t,
+                                         const http::Responder& responder) override {
     front_.identify(head, responder);
     return RealTime::min();
   }

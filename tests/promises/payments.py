@@ -67,7 +67,7 @@ def _review(cluster, name):
         for call in (cluster.manage(f"/v1/guests/{name}/calls") or {}).get("calls", []):
             answered.add(call["number"])
             cluster.tercet("calls", name, "--answer", call["number"], "--status", 200)
-        return cluster.tercet("calls", name, "--release").returncode == 0
+        return cluster.tercet("calls", name, "--accept-keys").returncode == 0
 
     wait_for(release, 120)
     return len(answered)

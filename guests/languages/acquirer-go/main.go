@@ -182,7 +182,7 @@ func pay(writer http.ResponseWriter, request *http.Request) {
 
 // turnAway frees the request's Idempotency-Key, so it is only for one that has charged nothing.
 func turnAway(writer http.ResponseWriter, status int, reason string) {
-	writer.Header().Set("Cache-Control", "no-store")
+	writer.Header().Set("Tercet-Nothing-Done", "true")
 	writer.Header().Set("Retry-After", "1")
 	http.Error(writer, reason, status)
 }

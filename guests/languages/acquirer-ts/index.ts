@@ -77,7 +77,7 @@ async function settle(payment: Payment, card: string): Promise<State> {
 
 /** Frees the request's Idempotency-Key, so it is only for one that has charged nothing. */
 const turnAway = (status: number, reason: string) =>
-  new Response(reason, { status, headers: { "Cache-Control": "no-store", "Retry-After": "1" } });
+  new Response(reason, { status, headers: { "Tercet-Nothing-Done": "true", "Retry-After": "1" } });
 
 export default {
   async fetch(request: Request): Promise<Response> {

@@ -78,6 +78,10 @@ constexpr Rule identifies_callers{Format::kFourth};
 constexpr Rule keeps_keys_for_their_lifetime{Format::kFourth};
 // A reply that says "nothing was done" is not recorded under its key.
 constexpr Rule frees_keys{Format::kFourth};
+// From format 5 on, only a header of Tercet's own says that.
+constexpr Rule frees_keys_by_own_header{Format::kFifth};
+// And a repeat under a key that can be guessed needs its first try's signatures.
+constexpr Rule compares_signatures{Format::kFifth};
 // A body may pass 1 MiB: see large_body.h. It goes by the format of the guest's settings.
 constexpr Rule allows_large_bodies{Format::kFourth};
 // Likewise, an input may be a FileOrder.

@@ -36,6 +36,12 @@ constexpr Response kKeyInDoubt = TERCET_PROBLEM(423, "Locked", "idempotency_erro
                                                 "If it is a repeat, look up its outcome. If it is "
                                                 "new, use a UUIDv7 as its key. The guest's tenant "
                                                 "can end this with `tercet calls --accept-keys`.");
+constexpr Response kRecentKeyInDoubt = TERCET_PROBLEM(
+    423, "Locked", "idempotency_error",
+    "The guest was restored to an earlier state, and a client with a fast clock may have used this "
+    "Idempotency-Key before that, so this request was not carried out now. If it is a repeat, look "
+    "up its outcome. If it is new, make its UUIDv7 five minutes after the restore. The guest's "
+    "tenant can end this with `tercet calls --accept-keys`.");
 constexpr Response kOtherRequest = TERCET_PROBLEM(
     422, "Unprocessable Content", "idempotency_error",
     "The Idempotency-Key was used with another method, path or body. Use a new key.");
@@ -72,12 +78,13 @@ constexpr Response kHalted = TERCET_PROBLEM(503, "Service Unavailable", "api_err
 
 // Whether it is one of those that are not remembered under the request's key, and so never
 // replayed.
-inline bool is_refusal(const Response& response) {
+inline bool is_refusal(const Response& response, Format format) {
   static constexpr Response kRefusals[] = {
-      kKeyTooNew,   kTooManyRepeats, kKept,   kKeyTooOld,  kOtherRequest,
-      kOtherCaller, kKeysFull,       kHalted, kKeyInDoubt, kOtherCallerInFormat3};
+      kKeyTooNew,       kTooManyRepeats, kKept,   kKeyTooOld,  kOtherRequest,
+      kOtherCaller,     kKeysFull,       kHalted, kKeyInDoubt, kOtherCallerInFormat3,
+      kRecentKeyInDoubt};
   return std::ranges::count(kRefusals, response.body, &Response::body) > 0 ||
-         says_nothing_was_done(response);
+         says_nothing_was_done(response, format);
 }
 
 }  // namespace tercet::problem

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <unordered_set>
 
+#include "common/base/format_rules.h"
 #include "common/exchange/header_lines.h"
+#include "common/exchange/key_stamp.h"
 
 namespace tercet {
 namespace {
@@ -58,6 +60,21 @@ constexpr ByteView kChangingLastWords[] = {
     // The client's address and software.
     "client-ip", "forwarded-for", "user-agent"};
 
+bool frees_key_in_format4(const Response& reply) {
+  const uint16_t status = reply.status;
+  if (status / 100 != 4 && status != 503) return false;
+  bool is_unapplied = status == 401 || status == 408 || status == 425 || status == 429;
+  bool has_no_store = false;
+  for (ByteView headers = reply.headers; !headers.empty();) {
+    const ByteView name = take_until(headers, ':');
+    ByteView value = take_until(headers, '\n');
+    is_unapplied |= is_named(name, "retry-after");
+    if (!is_named(name, "cache-control")) continue;
+    while (!value.empty()) has_no_store |= is_named(take_until(value, ','), "no-store");
+  }
+  return is_unapplied && has_no_store;
+}
+
 }  // namespace
 
 bool may_change_on_retry(ByteView name) {
@@ -71,19 +88,24 @@ bool may_change_on_retry(ByteView name) {
          std::ranges::any_of(kChangingLastWords, ends_it);
 }
 
-bool says_nothing_was_done(const Response& reply) {
-  const uint16_t status = reply.status;
-  if (status / 100 != 4 && status != 503) return false;
-  bool is_unapplied = status == 401 || status == 408 || status == 425 || status == 429;
-  bool has_no_store = false;
+bool is_random_key(ByteView key) {
+  constexpr size_t kSize = 36, kVersion = 14;
+  if (key.size() != kSize || key[kVersion] != '4') return stamp_of(key) != kNoStamp;
+  char as_version7[kSize];
+  key.copy(as_version7, kSize);
+  as_version7[kVersion] = '7';
+  return stamp_of({as_version7, kSize}) != kNoStamp;
+}
+
+bool says_nothing_was_done(const Response& reply, Format format) {
+  if (reply.status < 400 || !format_rules::frees_keys(format)) return false;
+  if (!format_rules::frees_keys_by_own_header(format)) return frees_key_in_format4(reply);
   for (ByteView headers = reply.headers; !headers.empty();) {
     const ByteView name = take_until(headers, ':');
-    ByteView value = take_until(headers, '\n');
-    is_unapplied |= is_named(name, "retry-after");
-    if (!is_named(name, "cache-control")) continue;
-    while (!value.empty()) has_no_store |= is_named(take_until(value, ','), "no-store");
+    if (is_named(take_until(headers, '\n'), "true") && is_named(name, kNothingDoneHeader))
+      return true;
   }
-  return is_unapplied && has_no_store;
+  return false;
 }
 
 }  // namespace tercet

@@ -1,7 +1,8 @@
-// What Tercet knows of how HTTP clients and proxies retry. Replicas use both rules, so a change to
-// either needs a new format. docs/idempotency.md lists them for tenants.
+// What Tercet knows of how HTTP clients and proxies retry. Replicas use these rules, so a change to
+// one needs a new format. docs/idempotency.md lists them for tenants.
 #pragma once
 
+#include "common/base/format.h"
 #include "common/exchange/exchange.h"
 
 namespace tercet {
@@ -12,11 +13,18 @@ namespace tercet {
 // would.
 bool may_change_on_retry(ByteView name);
 
-// Whether a guest's reply frees its request's idempotency key, so that a retry reaches the guest.
+// Whether the key is a UUID of version 4 or 7, whose random bits no stranger can guess.
+bool is_random_key(ByteView key);
+
+// No framework adds it, and gateways take it off the results of calls. So it is the guest's own
+// word.
+constexpr ByteView kNothingDoneHeader = "tercet-nothing-done";
+
+// Whether a reply frees its request's idempotency key, so that a retry reaches the guest: it is a
+// 4xx or 5xx with `Tercet-Nothing-Done: true`. `format` is that of the guest's log.
 //
-// It must have `Cache-Control: no-store`, and also say that the request was not applied: by 401,
-// 408, 425 or 429, or by Retry-After with 503 or another 4xx. no-store alone is not enough, because
-// payment APIs put it on every reply, among them the 200 or the 500 that follows a charge.
-bool says_nothing_was_done(const Response& reply);
+// In format 4 it has `Cache-Control: no-store` instead, and is a 401, 408, 425 or 429, or has
+// Retry-After with 503 or another 4xx.
+bool says_nothing_was_done(const Response& reply, Format format);
 
 }  // namespace tercet

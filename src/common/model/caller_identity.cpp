@@ -120,6 +120,19 @@ CallerIdentity identify_caller(const GuestSpec& spec, ByteView headers, ByteView
           is_checked};
 }
 
+Bytes signatures_of(const GuestSpec& spec, ByteView key, ByteView headers) {
+  if (is_random_key(key)) return {};
+  const std::optional<KeyHeaders>& lists = spec.key_headers.value;
+  const auto& ignored = lists ? lists->ignored : spec.ignored_headers;
+  HeaderHasher hasher;
+  for_each_header(headers, [&](ByteView name, ByteView value) {
+    const bool is_signature = name == "signature" || name.ends_with("-signature") ||
+                              (name == "authorization" && !signer_in(name, value).empty());
+    if (is_signature && !lists_header(ignored, name)) hasher.add(name, value);
+  });
+  return hasher.empty() ? Bytes() : hasher.finish();
+}
+
 Bytes scope_of_keys(const std::vector<std::string>& names, ByteView headers) {
   HeaderHasher hasher;
   for_each_header(headers, [&](ByteView name, ByteView value) {

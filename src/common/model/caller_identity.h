@@ -17,6 +17,11 @@ namespace tercet {
 CallerIdentity identify_caller(const GuestSpec& spec, ByteView headers, ByteView checked_token,
                                Bytes& storage);
 
+// A hash of the request's signatures, which a repeat must have too: they may be all that tells Ann
+// from a stranger who has guessed her key. Empty if there are none, or if the key is random. A
+// retry may then be signed afresh.
+Bytes signatures_of(const GuestSpec& spec, ByteView key, ByteView headers);
+
 // A hash of the headers that `names` lists: see KeyHeaders::scope. Requests that have none of them
 // share one scope.
 Bytes scope_of_keys(const std::vector<std::string>& names, ByteView headers);

@@ -16,7 +16,7 @@ void ResponseRoom::await(uint64_t call, const std::string& origin, size_t bytes,
   TERCET_CHECK(bytes <= steps_.back().bytes);
   if (room_of(call) >= bytes) return read_on();
   Unfinished& response = unfinished_.try_emplace(call, Unfinished{origin}).first->second;
-  // Its last sending ended while it waited.
+  // Its last sending ended while it waited, and what that had read is gone.
   if (response.awaited) leave(call, response);
   response.awaited = &*std::ranges::lower_bound(steps_, bytes, {}, &Step::bytes);
   response.awaited->shares[origin].waiting[call] = std::move(read_on);

@@ -5,10 +5,10 @@
 
 #include "common/base/codec.h"
 #include "common/base/probe.h"
-#include "common/exchange/key_stamp.h"
 #include "common/exchange/problems.h"
 #include "common/model/format3_checked_key.h"
 #include "common/model/token_mark.h"
+#include "gateway/core/fork_doubt.h"
 
 namespace tercet::gateway {
 namespace {
@@ -137,13 +137,38 @@ protocol::CalendarVote GuestFrontend::calendar_vote(const Assignment& assignment
 
 // Inbound.
 
-void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond, Arrival arrival) {
-  const bool is_doubted = doubts_keys() && !sent.is_file_order && !sent.key.empty() &&
-                          stamp_of(CheckedKey::of(sent).key) == kNoStamp;
+bool GuestFrontend::doubts(Stamp stamp) const {
+  const ClockSetting* clocks = sequencer_.clock_setting();
+  return clocks && ForkDoubt{spec_, *clocks, sequencer_.clock().anchor(loop_.now())}.covers(stamp);
+}
+
+// A 202 would hide a refusal, so `await` changes where one may come.
+ClientInput GuestFrontend::as_logged(const ClientInput& sent, Await& await) const {
+  const bool is_doubted = ForkDoubt::applies_to(spec_) && !sent.is_file_order &&
+                          !sent.key.empty() && doubts(stamp_of(CheckedKey::of(sent).key));
   if (await == Await::kSaved && (is_doubted || !fill_.allows_acknowledging(sent.key)))
     await = Await::kReply;
-  const ClientInput input{sent.key,   sent.request,    sent.caller,       await == Await::kSaved,
-                          is_doubted, sent.body_owner, sent.is_file_order};
+  return {sent.key,   sent.request,    sent.caller,       await == Await::kSaved,
+          is_doubted, sent.body_owner, sent.is_file_order};
+}
+
+// The requests that came in the recovery, when the guest's age was not known.
+void GuestFrontend::doubt_early_requests() {
+  if (!sequencer_.clock_setting() || std::exchange(knows_its_age_, true) ||
+      !ForkDoubt::applies_to(spec_)) {
+    return;
+  }
+  pending_.give_up_unsealed(
+      [this](const ClientInput& sent, Await await, Respond respond, Arrival arrival) {
+        const ClientInput input = as_logged(sent, await);
+        if (input.needs_known_key && !input.caller)
+          return respond({.verdict = Verdict::kReplied, .reply = {.response = kForkInReview}});
+        pending_.add(input, await, std::move(respond), arrival);
+      });
+}
+
+void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond, Arrival arrival) {
+  const ClientInput input = as_logged(sent, await);
   const RealTime now = loop_.now();
   const auto refuse = [&](Verdict verdict, ByteView reason) {
     ++refused_;
@@ -164,13 +189,13 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
     return respond(refusal);
   }
   pending_.note_overdue(round_down(now, spec_.timing.tick) - OverdueRequests::kAge);
-  if (pending_.join_original(input, await, respond)) {
+  if (pending_.join_original(input, await, respond, sequencer_.format())) {
     TERCET_PROBE("gateway: a retry joined its original");
     return;
   }
   if (archive_.is_fenced()) return refuse(Verdict::kUnavailable, kContinuedElsewhere);
   // An input that names no caller has no room for `needs_known_key`.
-  if ((hold() == Hold::kReview && !input.key.empty()) || (is_doubted && !input.caller)) {
+  if ((hold() == Hold::kReview && !input.key.empty()) || (input.needs_known_key && !input.caller)) {
     ++refused_;
     usage_.count({Verdict::kUnavailable});
     return respond({.verdict = Verdict::kReplied, .reply = {.response = kForkInReview}});
@@ -274,6 +299,7 @@ bool GuestFrontend::is_eager() const {
 }
 
 void GuestFrontend::seal(RealTime now) {
+  doubt_early_requests();
   refuse_keys_in_doubt(now);
   // What else wakes this frontend may depend on a host. So it must not bring an input's tick
   // forward.
@@ -530,13 +556,10 @@ void GuestFrontend::place_call(const Output& call) {
                sequencer_.is_inherited(call.at) ? std::optional(call.at) : std::nullopt);
 }
 
-bool GuestFrontend::doubts_keys() const {
-  const WallTime until = spec_.archive.value.doubts_keys_until;
-  return until != WallTime{} && loop_.wall_time() < until;
-}
-
 ReviewStatus GuestFrontend::review() const {
-  ReviewStatus status{.hold = hold(), .doubts_keys = doubts_keys(), .calls = review_.held()};
+  const bool doubts_keys =
+      sequencer_.clock_setting() ? doubts(kNoStamp) : ForkDoubt::applies_to(spec_);
+  ReviewStatus status{.hold = hold(), .doubts_keys = doubts_keys, .calls = review_.held()};
   status.has_open_work =
       pending_.has_unsealed() || !sequencer_.can_seal() ||
       calls_.count_open() > status.calls.size() ||

@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "common/base/token_bucket.h"
+#include "common/exchange/key_stamp.h"
 #include "gateway/calls/call_review.h"
 #include "gateway/core/calendar_doubt.h"
 #include "gateway/core/egress.h"
@@ -109,7 +110,10 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void release(const Output& output, RealTime leave_at);
   Hold hold() const { return spec_.archive.value.hold; }
   bool holds_calls() const { return spec_.archive.value.holds_calls(); }
-  bool doubts_keys() const;
+  // See ForkDoubt. False until the gateway has the log.
+  bool doubts(Stamp stamp) const;
+  ClientInput as_logged(const ClientInput& sent, Await& await) const;
+  void doubt_early_requests();
   Duration reply_timeout(RealTime now) const;
   void place_call(const Output& call);
   // These two are CallHandler's is_current and is_confirmed.
@@ -145,6 +149,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   ReportedFill fill_;
 
   CalendarDoubt calendar_doubt_;
+  bool knows_its_age_ = false;
   RealTime last_tick_;
   std::optional<RealTime> tick_due_;
   std::optional<RealTime> unsent_tick_;  // It was sealed, and the egress is to hear when it left.

@@ -49,6 +49,7 @@ class OutboundCaller::PlacedCall {
         id_{spec.id, number, checksum(encode(call))},
         handler_(std::move(handler)),
         timeout_(std::clamp<Duration>(call.timeout - handler_.time_used, 0ns, kLongestTimeout)),
+        format_(spec.format),
         has_own_key_(has_own_key(call.request)),
         may_repeat_(may_send_again(spec, call.request, handler_.inherited.value_or(kNever))) {}
 
@@ -246,8 +247,8 @@ class OutboundCaller::PlacedCall {
   void take_outcome(const Response& response, bool has_room) {
     // A call with the guest's own key may be its retry, whose failure it believes only if marked.
     const bool needs_mark = has_own_key_ && response.status >= 400;
-    const Bytes headers =
-        headers_of_result(response, is_repeat_ && !needs_mark ? tells_of_a_repeat : nullptr);
+    const Bytes headers = headers_of_result(
+        response, format_, is_repeat_ && !needs_mark ? tells_of_a_repeat : nullptr);
     if (headers.size() > kMaxHeaders) return end({.body = "the response's headers are too long"});
     const Response outcome{response.status, headers, response.body};
     const bool is_coded = !outcome.body.empty() && http::find_header(headers, "content-encoding") &&
@@ -306,6 +307,7 @@ class OutboundCaller::PlacedCall {
   const gateway::CallId id_;
   const gateway::CallHandler handler_;
   const Duration timeout_;
+  const Format format_;
   const bool has_own_key_;
   const bool may_repeat_;
   std::list<PlacedCall>::iterator place_;

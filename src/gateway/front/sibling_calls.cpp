@@ -23,6 +23,7 @@ class SiblingCalls::SiblingCall {
               gateway::CallHandler handler)
       : owner_(owner),
         guest_(caller.id),
+        format_(caller.format),
         tenant_(caller.tenant),
         callee_(std::move(callee)),
         handler_(std::move(handler)),
@@ -107,7 +108,8 @@ class SiblingCalls::SiblingCall {
     missing_since_.reset();
     if (may_have_arrived_ && is_a_namesake(*callee.spec))
       return end({.body = "the outcome is unknown: " + callee_ + " was stopped and deployed anew"});
-    if (!format_rules::identifies_callers(std::max(callee.format, callee.spec->format)))
+    callees_format_ = std::max(callee.format, callee.spec->format);
+    if (!format_rules::identifies_callers(callees_format_))
       return send_again("it has yet to take the cluster's new format");
 
     Bytes storage;
@@ -145,14 +147,15 @@ class SiblingCalls::SiblingCall {
     }
     const Response& response = answer.reply.response;
     // A refusal is not recorded under the key, so it says nothing of an earlier sending.
-    if (is_repeat_ && problem::is_refusal(response))
+    if (is_repeat_ && problem::is_refusal(response, callees_format_))
       return send_again(fmt::format("a repeat of it got {}", response.status));
     if (response.status < 200 || response.status > 599)
       return end({.body = "the guest replied with a status that HTTP does not allow"});
     if (response.body.size() > http::Client::kLargeResponse && !find_room()) return;
 
-    Bytes headers = headers_of_result(
-        response, [](const http::Header& header) { return header.is("idempotent-replayed"); });
+    Bytes headers = headers_of_result(response, format_, [](const http::Header& header) {
+      return header.is("idempotent-replayed");
+    });
     // The guest is told only of what may be its own repeat. See PlacedCall::take_outcome().
     if (answer.reply.replayed && has_own_key_ && (!is_repeat_ || response.status >= 400))
       http::append_header(headers, "Idempotent-Replayed", "true");
@@ -204,11 +207,13 @@ class SiblingCalls::SiblingCall {
   SiblingCalls& owner_;
   const RunningClock::User clock_user_{owner_.clock_};
   const GuestId guest_;
+  const Format format_;
   const std::string tenant_;
   const std::string callee_;
   const gateway::CallHandler handler_;
   std::optional<RealTime> missing_since_;  // The callee has not been listed since then.
   std::optional<GuestId> sent_to_;
+  Format callees_format_ = kOldestFormat;
   WallTime made_;  // By the caller's calendar.
   std::list<SiblingCall>::iterator place_;
   Bytes key_;

@@ -41,6 +41,13 @@ class UploadPacer {
     return true;
   }
 
+  // The client that had a turn for these bytes has left with no answer.
+  void on_wasted(std::optional<GuestId> guest, size_t bytes) {
+    const std::lock_guard lock(mutex_);
+    if (!guest) strays_.wasted += bytes;
+    if (guest && guests_.contains(*guest)) guests_.at(*guest).wasted += bytes;
+  }
+
   void forget(GuestId guest) {
     const std::lock_guard lock(mutex_);
     guests_.erase(guest);
@@ -49,10 +56,10 @@ class UploadPacer {
  private:
   using Allowance = ByteAllowance<RealTime>;
 
-  // A client that gives up while its body is unread cannot be told from one that waits: its close
-  // is behind that body. If such clients try again, they keep the line long, and every turn goes to
-  // one that has gone. No burst keeps the wait above this for longer than kLongestWait. So a line
-  // that does is held to this, until it has emptied.
+  // A client that gives up while its body is unread is found out only after its turn: its close is
+  // behind that body. If such clients try again, they keep the line long, and every turn goes to
+  // one that has gone. So once most of a long line's bytes have been wasted for kLongestWait, the
+  // line is held to this, until it has emptied.
   static constexpr Duration kStandingWait = 1s;
   // Each gateway holds a guest's uploads to its allowance. What several pass on together may be
   // this far beyond it.
@@ -67,13 +74,16 @@ class UploadPacer {
     Allowance turns;
     Allowance passed;
     Allowance passed_in_lumps;
-    RealTime last_short;
+    RealTime counting_since;
+    size_t wasted = 0;
     bool is_standing = false;
 
     std::optional<RealTime> take(size_t bytes, uint32_t rate, RealTime now) {
       const Duration wait = turns.turn_of(Allowance::paid_ahead(bytes), rate, now) - now;
-      if (wait <= kStandingWait) last_short = now;
-      is_standing = wait > 0ns && (is_standing || now - last_short > kLongestWait);
+      if (wait <= kStandingWait || now - counting_since > kLongestWait)
+        counting_since = now, wasted = 0;
+      const size_t half_of_all = (size_t{rate} << 20) * (kLongestWait / 1s) / 2;
+      is_standing = wait > 0ns && (is_standing || wasted > half_of_all);
       if (wait > (is_standing ? kStandingWait : kLongestWait)) return std::nullopt;
       return turns.take_on_credit(bytes, rate, now);
     }

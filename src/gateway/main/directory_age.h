@@ -19,7 +19,6 @@ class DirectoryAge {
   DirectoryAge(Loop& loop, Store& store, cluster::Mirror& mirror,
                std::function<void(RealTime)> on_fresh)
       : loop_(loop), store_(store), mirror_(mirror), on_fresh_(std::move(on_fresh)) {
-    on_answer(loop.now());
     ask();
   }
 

@@ -12,7 +12,9 @@ Bytes OverdueRequests::identify(const ClientInput& input, Await await) const {
   Bytes storage;
   const CallerIdentity caller =
       input.caller ? *input.caller : identify_caller(spec_, request.headers, {}, storage);
-  return sha256(encode(await, input.key, caller, request.method, request.target, request.body));
+  const Bytes signatures = signatures_of(spec_, input.key, request.headers);
+  return sha256(
+      encode(await, input.key, caller, signatures, request.method, request.target, request.body));
 }
 
 void OverdueRequests::add(InputId id, ByteView encoded_input, Await await) {
@@ -34,11 +36,11 @@ std::optional<InputId> OverdueRequests::find(const ClientInput& input, Await awa
   return found == originals_.end() ? std::nullopt : std::optional(found->second);
 }
 
-Respond join_retry(Respond original, Respond retry) {
-  return [original = std::move(original), retry = std::move(retry)](const Answer& answer) {
+Respond join_retry(Respond original, Respond retry, Format format) {
+  return [original = std::move(original), retry = std::move(retry), format](const Answer& answer) {
     original(answer);
     Answer again = answer;
-    again.reply.replayed |= !problem::is_refusal(answer.reply.response);
+    again.reply.replayed |= !problem::is_refusal(answer.reply.response, format);
     retry(again);
   };
 }

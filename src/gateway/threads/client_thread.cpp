@@ -30,10 +30,16 @@ ClientThread::ClientThread(Dependencies surroundings)
       load_timer_(loop_.make_punctual_timer([this] { measure_load(); })) {
   loop_.poller().keep_bulk_apart();
   loop_.poller().except_from_rests(std::bind_front(&RequestBatcher::excepts, &batcher_));
-  const auto pace = [this, &uploads = surroundings.uploads](const Request& head, size_t bytes,
-                                                            const http::Responder& client) {
+  const auto pace = [this, &uploads = surroundings.uploads](
+                        const Request& head, size_t bytes,
+                        const http::Responder& client) -> std::optional<http::Server::Turn> {
     routes_.refresh();
-    return uploads.take(front_.identify(head, client), bytes, loop_.now());
+    const GuestSpec* guest = front_.identify(head, client);
+    const std::optional<RealTime> turn = uploads.take(guest, bytes, loop_.now());
+    if (!turn) return std::nullopt;
+    return {{*turn, [&uploads, id = guest ? std::optional(guest->id) : std::nullopt, bytes] {
+               uploads.on_wasted(id, bytes);
+             }}};
   };
   const auto handle = [this](const Request& request, http::Responder responder) {
     had_request_ = true;

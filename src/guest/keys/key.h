@@ -17,7 +17,7 @@ namespace tercet::replica {
 struct Key {
   Digest name;
   uint64_t fingerprint = 0;  // Of the method, target and body.
-  // The sum of a hash of its caller's headers and one of its token. So a repeat that has the same
+  // The sum of hashes of its caller's headers, signatures and token. So a repeat that has the same
   // headers can subtract theirs, and what remains says which token the first try showed.
   uint64_t credentials = 0;
   Stamp stamp = kNoStamp;
@@ -40,6 +40,9 @@ class KeyHasher {
   // Never that of format 3's headers, so a key is compared by the rule under which it was recorded.
   uint64_t of_headers(ByteView hash) const {
     return hash.empty() ? of_no_headers_ : fingerprinter_({"caller's headers", hash});
+  }
+  uint64_t of_signatures(ByteView hash) const {
+    return hash.empty() ? 0 : fingerprinter_({"signatures", hash});
   }
   // Of a bearer token that no gateway has checked, by its SHA-256.
   uint64_t of_token(ByteView hash) const {

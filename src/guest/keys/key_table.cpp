@@ -98,6 +98,17 @@ bool KeyTable::predates_restore(Stamp stamp, VirtualTime now) const {
           clocks_.measured(now) < 2 * lifetime_);
 }
 
+bool KeyTable::may_be_of_its_original(const Key& key, VirtualTime now) const {
+  if (inherited_seed_.empty()) return false;
+  if (key.stamp == kNoStamp) return true;
+  const Stamp earliest_use = key.stamp - kMaxClockLead / 1ms;
+  // A fork's continuation has the time of the fork among its forgotten stamps.
+  if (knows_its_past_)
+    return earliest_use <= stamp_at({}) &&
+           forgotten_.contains({.stamp = earliest_use}, stamp_at(now));
+  return predates_restore(earliest_use, now) && !predates_restore(key.stamp, now);
+}
+
 void KeyTable::set_clocks(const ClockSetting& clocks) {
   clocks_ = clocks;
   if (!inherited_seed_.empty() && !restored_at_) restored_at_ = stamp_at({});

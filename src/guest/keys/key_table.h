@@ -102,6 +102,9 @@ class KeyTable {
   bool has(const Key& key, VirtualTime now) const;
   // What the age of such a key makes of it, if it has come from a client just now.
   Finding judge_age(const Key& key, VirtualTime now) const;
+  // Whether a fork's original may have taken a key whose age does not show that: an ordinary one,
+  // or a UUIDv7 from a fast clock.
+  bool may_be_of_its_original(const Key& key, VirtualTime now) const;
   // Forgets the oldest keys as the limits demand.
   void remember(const Key& key, VirtualTime now, ByteView response);
 

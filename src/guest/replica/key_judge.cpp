@@ -43,6 +43,12 @@ CallerIdentity KeyJudge::caller_of(const ClientInput& input) const {
                          CheckedKey::hash_in(CheckedKey::of(input).token), caller_storage_);
 }
 
+uint64_t KeyJudge::signatures_in(const ClientInput& input) const {
+  if (!format_rules::compares_signatures(format_)) return 0;
+  return hasher_.of_signatures(
+      signatures_of(spec_, CheckedKey::of(input).key, input.request.headers));
+}
+
 Key KeyJudge::key_of(const ClientInput& input) const {
   const Request& request = input.request;
   const ByteView text = CheckedKey::of(input).key;
@@ -59,7 +65,7 @@ Key KeyJudge::key_of(const ClientInput& input) const {
   }
   const CallerIdentity caller = caller_of(input);
   key.credentials =
-      hasher_.of_headers(caller.headers) +
+      hasher_.of_headers(caller.headers) + signatures_in(input) +
       (caller.is_token_checked ? hasher_.of_checked_token() : hasher_.of_token(caller.token));
   return key;
 }
@@ -81,9 +87,11 @@ KeyJudge::Verdict KeyJudge::judge(const Attempt& attempt, const OpenRequests& op
   if (unanswered) first.key = *unanswered->key;
   const Finding finding =
       unanswered ? Finding::kUsed : table_.find(attempt.key, attempt.now, first);
-  if (finding == Finding::kNew && attempt.key.stamp == kNoStamp &&
-      !table_.inherited_seed().empty() && client_input_in(attempt.encoded).needs_known_key) {
-    return refusal(problem::kKeyInDoubt);
+  if (finding == Finding::kNew && table_.may_be_of_its_original(attempt.key, attempt.now) &&
+      client_input_in(attempt.encoded).needs_known_key) {
+    if (attempt.key.stamp == kNoStamp) return refusal(problem::kKeyInDoubt);
+    if (format_rules::doubts_keys_of_fast_clocks(format_))
+      return refusal(problem::kRecentKeyInDoubt);
   }
   switch (finding == Finding::kNew && !attempt.was_admitted ? admit(attempt) : finding) {
     case Finding::kNew:
@@ -132,13 +140,15 @@ bool KeyJudge::is_same_caller(uint64_t recorded, ByteView encoded) const {
     if (first_token == 0 || first_token == hasher_.of_checked_token()) return shows_callers_token;
     return caller.is_token_checked && table_.has_token(first_token);
   };
-  if (may_follow(recorded - hasher_.of_headers(caller.headers))) return true;
+  // A key of format 4 was recorded without its signatures.
+  const uint64_t rest = recorded - hasher_.of_headers(caller.headers);
+  if (may_follow(rest - signatures_in(input)) || may_follow(rest)) return true;
   const Format3Callers::Parts old = format3_.parts_of(input.request.headers);
   return may_follow(recorded - old.headers) || recorded == old.headers + old.plain_token;
 }
 
 bool KeyJudge::is_freed_by(const Response& reply) const {
-  return format_rules::frees_keys(format_) && says_nothing_was_done(reply);
+  return says_nothing_was_done(reply, format_);
 }
 
 Result<> KeyJudge::check_fits(const Revision& next) const {

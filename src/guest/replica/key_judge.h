@@ -69,6 +69,7 @@ class KeyJudge {
 
  private:
   CallerIdentity caller_of(const ClientInput& input) const;
+  uint64_t signatures_in(const ClientInput& input) const;
   KeyTable::Finding admit(const Attempt& attempt);
 
   const GuestSpec& spec_;

@@ -39,6 +39,9 @@ class ClientConnection : private net::Stream::Reader {
 
   void write(ByteView head, ByteView body = {});
   void set_reading(bool reading);
+  void limit_each_read(size_t bytes) {
+    if (stream_) stream_->limit_each_read(bytes);
+  }
   Parser& parser() { return *parser_; }
   const Lifetime& lifetime() const { return lifetime_; }
 

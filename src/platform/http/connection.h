@@ -52,8 +52,8 @@ class ConnectionOwner {
   // See Server::Screen.
   virtual std::optional<Server::Rejection> screen(const Request&, size_t) { return std::nullopt; }
   // See Server::Pace.
-  virtual std::optional<RealTime> pace(const Request& head, size_t bytes,
-                                       const Responder& responder) = 0;
+  virtual std::optional<Server::Turn> pace(const Request& head, size_t bytes,
+                                           const Responder& responder) = 0;
 
   // The client began with HTTP/2's preface. `from` is to be closed, and another to take its stream.
   virtual void switch_to_http2(Connection& from, std::unique_ptr<net::Stream> stream,

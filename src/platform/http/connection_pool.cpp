@@ -11,6 +11,8 @@ namespace tercet::http {
 namespace {
 
 constexpr size_t kFirstRoom = 128 << 10;
+// One read then shows that a response is large, also through TLS.
+constexpr size_t kOvershoot = 1 << 10;
 constexpr size_t kKeptCapacity = 16 << 10;
 // Between two turns' worth the loop reads, and may find that the server is answering again.
 constexpr int kTimeoutsPerTurn = 64;
@@ -103,9 +105,17 @@ class ConnectionPool::Connection final : public ClientConnection {
     }
     if (calls_.empty()) idle_since = pool_.loop_.received_at();
     parser().expect_no_body(!calls_.empty() && calls_.front().head_only);
+    limit_reading();
     const bool full = retired_ || calls_.size() >= pool_.options_.pipeline;
     Connections* list = calls_.empty() ? &pool_.idle_ : full ? &pool_.full_ : &pool_.busy_;
     if (list != list_) list->splice(list->end(), *std::exchange(list_, list), place);
+  }
+
+  // Thousands of responses may wait for room at once, so none is read far beyond what it has.
+  void limit_reading() {
+    const bool has_no_room =
+        !calls_.empty() && calls_.front().on_large && calls_.front().room == Client::kLargeResponse;
+    limit_each_read(has_no_room ? Client::kLargeResponse + kOvershoot : SIZE_MAX);
   }
 
   void on_part() override {
@@ -116,6 +126,7 @@ class ConnectionPool::Connection final : public ClientConnection {
                           : call.room < kMaxBody ? kMaxBody
                                                  : kMaxLargeBody;
     call.room = wanted < kMaxLargeBody ? wanted + 2 * kMaxHeaders : SIZE_MAX;
+    limit_reading();
     pause(true);
     const Client::OnLarge outlives_call = call.on_large;
     // TLS may have the rest already, and then `read_on` is not for the next response.
@@ -137,6 +148,7 @@ class ConnectionPool::Connection final : public ClientConnection {
     }
     if (!in_handshake_) return;
     in_handshake_ = false;
+    limit_reading();  // A tunnel has had no stream until now.
     --pool_.handshakes_;
     pool_.serve_waiting();
   }

@@ -54,6 +54,7 @@ void Http2Connection::change_request(Exchange& exchange, auto change) {
 
 void Http2Connection::erase(StreamId stream) {
   const auto node = exchanges_.extract(stream);
+  if (node.mapped().on_turn_wasted) node.mapped().on_turn_wasted();
   request_bytes_ -= node.mapped().request.buffered();
   reply_bytes_ -= node.mapped().reply.size() + node.mapped().shared_reply.size();
   changed_.erase(stream);
@@ -203,7 +204,7 @@ bool Http2Connection::has_its_turn(StreamId stream, Exchange& exchange) {
     refuse(stream, exchange, {rejection->status, rejection->reason}, rejection->headers);
     return false;
   }
-  const std::optional<RealTime> turn =
+  std::optional<Server::Turn> turn =
       owner_.pace(exchange.request.view(), size - std::exchange(exchange.paced_bytes, size),
                   {*this, weak_from_this(), static_cast<uint64_t>(stream)});
   if (!turn) {
@@ -211,14 +212,15 @@ bool Http2Connection::has_its_turn(StreamId stream, Exchange& exchange) {
            "Retry-After: 1\r\n");
     return false;
   }
-  if (*turn <= loop_.now()) return true;
-  exchange.arrived = *turn;
+  if (turn->at <= loop_.now()) return true;
+  exchange.on_turn_wasted = std::move(turn->on_wasted);
+  exchange.arrived = turn->at;
   exchange.turn = loop_.make_timer([this, stream, &exchange] {
     changed_.insert(stream);
     settle_soon();
     exchange.turn.reset();
   });
-  exchange.turn->set(*turn);
+  exchange.turn->set(turn->at);
   return false;
 }
 
@@ -263,6 +265,7 @@ void Http2Connection::respond(uint64_t number, const Response& response, const S
     return settle_soon();
   }
 
+  exchange->on_turn_wasted = nullptr;
   if (!exchange->head_only && can_have_body(response.status)) {
     if (owner) exchange->shared_reply = owner->slice(response.body);
     if (!owner) exchange->reply = response.body;
@@ -373,7 +376,10 @@ void Http2Connection::close() {
   if (before != Phase::kLingering && written_ > 0)
     stream_->write(session_.farewell(Http2Error::kNone, ""));
   stream_.reset();
-  for (auto& [stream, exchange] : exchanges_) exchange.turn.reset();
+  for (auto& [stream, exchange] : exchanges_) {
+    exchange.turn.reset();
+    if (exchange.on_turn_wasted) std::exchange(exchange.on_turn_wasted, nullptr)();
+  }
   owner_.forget(*this);
 }
 

@@ -55,6 +55,7 @@ class Http2Connection final : public Connection,
     RealTime arrived = RealTime::min();
     size_t paced_bytes = 0;
     std::unique_ptr<Timer> turn;  // While it waits for that.
+    Task on_turn_wasted;          // From then until it is answered.
     Bytes reply;
     SharedBytes shared_reply;  // In place of `reply`.
     ByteView unsent;           // Of either.

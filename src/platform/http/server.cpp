@@ -122,9 +122,8 @@ class TcpServer final : public Server, private ConnectionOwner {
     return screen_ ? screen_(head, size) : std::nullopt;
   }
 
-  std::optional<RealTime> pace(const Request& head, size_t bytes,
-                               const Responder& responder) override {
-    return pace_ ? pace_(head, bytes, responder) : RealTime::min();
+  std::optional<Turn> pace(const Request& head, size_t bytes, const Responder& responder) override {
+    return pace_ ? pace_(head, bytes, responder) : Turn{RealTime::min()};
   }
 
   void hold(RealTime arrived, Task write) override {

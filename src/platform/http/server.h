@@ -105,10 +105,17 @@ class Server {
   // The request's views last only for the call. Its body is whole, however it was sent.
   using Handler = std::function<void(const Request&, Responder)>;
 
+  struct Turn {
+    explicit(false) Turn(RealTime time, Task wasted = nullptr)
+        : at(time), on_wasted(std::move(wasted)) {}
+
+    RealTime at;
+    Task on_wasted;  // Optional. The request has waited, and its client has left with no answer.
+  };
   // Asked before more of a large request is read: when `bytes` more of it may be, or empty to
   // refuse it with 429. `head` has no body, and the responder is only there to be joined.
   using Pace =
-      std::function<std::optional<RealTime>(const Request& head, size_t bytes, const Responder&)>;
+      std::function<std::optional<Turn>(const Request& head, size_t bytes, const Responder&)>;
   // A request is large beyond this, with its head.
   static constexpr size_t kUnpacedBytes = 4 << 10;
 

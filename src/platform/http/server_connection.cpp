@@ -134,10 +134,14 @@ void ServerConnection::on_held_changed() { shared_from_this()->count_buffered();
 
 void ServerConnection::on_end() {
   client_ended_ = true;
+  if (on_turn_wasted_) std::exchange(on_turn_wasted_, nullptr)();
   settle_soon();
 }
 
-void ServerConnection::on_error(ByteView) { close(); }
+void ServerConnection::on_error(ByteView) {
+  if (on_turn_wasted_) std::exchange(on_turn_wasted_, nullptr)();
+  close();
+}
 
 void ServerConnection::take_requests(ByteView& input) {
   parsing_ = true;
@@ -172,20 +176,21 @@ bool ServerConnection::may_read_on(size_t in_hand) {
     refuse({rejection->status, rejection->reason}, rejection->headers);
     return false;
   }
-  const std::optional<RealTime> turn =
+  std::optional<Server::Turn> turn =
       owner_.pace(request_in_hand(), size - std::exchange(paced_bytes_, size),
                   {*this, weak_from_this(), requests_taken()});
   if (!turn) {
     refuse({429, "Too many large requests are waiting for their turn"}, "Retry-After: 1\r\n");
     return false;
   }
-  if (*turn <= loop_.now()) return true;
-  arrive_at(*turn);
+  if (turn->at <= loop_.now()) return true;
+  on_turn_wasted_ = std::move(turn->on_wasted);
+  arrive_at(turn->at);
   turn_ = loop_.make_timer([this] {
     settle_soon();
     turn_.reset();
   });
-  turn_->set(*turn);
+  turn_->set(turn->at);
   return false;
 }
 
@@ -240,6 +245,7 @@ void ServerConnection::respond(uint64_t number, const Response& response,
   if (phase_ == Phase::kClosed || number < first_number_) return;
   Exchange& exchange = exchanges_[number - first_number_];
   if (exchange.reply) return;
+  on_turn_wasted_ = nullptr;
   const ByteView body = exchange.head_only || !can_have_body(response.status) ? "" : response.body;
 
   if (number > first_number_) {

@@ -98,6 +98,7 @@ class ServerConnection final : public Connection,
   bool awaits_large_ = false;    // Until all are answered, no later request is read.
   size_t paced_bytes_ = 0;       // Of the request that is being read.
   std::unique_ptr<Timer> turn_;  // While that waits.
+  Task on_turn_wasted_;          // From then until the next answer.
 
   RealTime waiting_since_;  // For the client: to begin a request, to end it, or to go.
   RealTime buffering_since_;

@@ -60,6 +60,9 @@ class TunnelStream final : public Stream, private Stream::Reader {
     party_ = party;
     if (below_) below_->join(party);
   }
+  void limit_each_read(size_t bytes) override {
+    if (below_) below_->limit_each_read(bytes);
+  }
   bool is_connecting() const override { return answer_ != nullptr; }
   void finish() override {
     if (below_) below_->finish();

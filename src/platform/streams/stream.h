@@ -59,6 +59,7 @@ class Stream {
   virtual void set_reading(bool reading) = 0;
   // Hints, which a layer may ignore.
   virtual void join(Party) {}
+  virtual void limit_each_read(size_t /*bytes*/) {}
   virtual void prefetch_for_writing() const {}
   // False but in the layer of TCP.
   virtual bool is_connecting() const { return false; }

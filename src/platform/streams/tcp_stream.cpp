@@ -116,6 +116,8 @@ class TcpStream final : public Stream, private Poller::Watcher {
     update_watch();
   }
 
+  void limit_each_read(size_t bytes) override { longest_read_ = bytes; }
+
   void join(Party party) override {
     party_ = party;
     if (watch_) watch_->join(party);
@@ -206,6 +208,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
   void receive() {
     std::span<char> buffer = loop_.poller().read_buffer();
     if (party_ == Party::kUnidentified) buffer = buffer.first(unidentified_read_);
+    buffer = buffer.first(std::min(buffer.size(), longest_read_));
     reader_->prefetch();
     std::optional<WallTime> stamp;
     const ssize_t size = receive_stamped(socket_, buffer, stamp);
@@ -268,6 +271,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
   Address server_;
   std::unique_ptr<AddressRace> race_;
 
+  size_t longest_read_ = SIZE_MAX;
   size_t unidentified_read_ = kUnidentifiedFirstRead;
   RealTime emptied_at_;  // Nothing that is unread came before this.
   Bytes unsent_;

@@ -180,6 +180,7 @@ class TlsStream final : public Stream, private Stream::Reader {
   }
 
   void join(Party party) override { below_->join(party); }
+  void limit_each_read(size_t bytes) override { below_->limit_each_read(bytes); }
 
   void prefetch_for_writing() const override {
     prefetch_object(*this);

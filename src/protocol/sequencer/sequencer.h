@@ -124,6 +124,8 @@ class Sequencer {
   const EpochClock& clock() const { return clock_; }
   // What the guest's calendar would be in an entry that was sealed now, to within a second.
   WallTime voted_calendar(RealTime now) const;
+  // Null until it has the log.
+  const ClockSetting* clock_setting() const { return recovery_ ? nullptr : &timekeeper_.setting(); }
   // Null unless the guest's releases are scheduled.
   Schedule* schedule() { return release_->schedule(); }
   Duration wait_for_leak_debt(RealTime now) const {

@@ -25,6 +25,8 @@ class Timekeeper {
   // Call it for each entry of the adopted log, in order.
   void note(const Entry& entry) { setting_ = entry.clocks.value_or(setting_); }
 
+  const ClockSetting& setting() const { return setting_; }
+
   // Where a guest's clock begins, if it has no log yet. No seat has been heard by then.
   VirtualTime start(WallTime own_calendar);
 

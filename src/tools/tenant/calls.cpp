@@ -50,7 +50,8 @@ Result<> release_guest(const client::Cluster& cluster, const CallsArguments& opt
   std::string done = options.name + " serves, and its calls leave.";
   if (view->doubts_keys) {
     done += fmt::format(
-        " An idempotency key that it does not know gets 423 unless it is a UUIDv7, since the "
+        " An idempotency key that it does not know gets 423 unless it is a UUIDv7 from over five "
+        "minutes after the restore, since the "
         "original may have taken it. Once no client repeats a request from before the restore, run "
         "`tercet calls {} --accept-keys`.",
         options.name);

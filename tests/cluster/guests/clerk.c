@@ -1,4 +1,5 @@
-// Counts payments. /closed turns away every payment until /open, and says that it did nothing.
+// Counts payments. /closed turns away every payment until /open, and says that it did nothing,
+// in the words of both format 4 and format 5.
 #include <stdio.h>
 
 #include "tercet.h"
@@ -11,7 +12,9 @@ int main(void) {
     if (!tercet_equals(event.target, "/pay")) {
       is_closed = tercet_equals(event.target, "/closed");
     } else if (is_closed) {
-      tercet_reply(event.id, 503, TERCET_TEXT("Retry-After: 1\r\nCache-Control: no-store\r\n"),
+      tercet_reply(event.id, 503,
+                   TERCET_TEXT("Retry-After: 1\r\nCache-Control: no-store\r\n"
+                               "Tercet-Nothing-Done: true\r\n"),
                    TERCET_TEXT("closed"));
       continue;
     } else {

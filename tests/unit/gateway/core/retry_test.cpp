@@ -75,6 +75,15 @@ TEST_F(Retries, OneWithOtherCredentialsNeverGetsTheOriginalsReply) {
   }
 }
 
+TEST_F(Retries, OneWithoutTheOriginalsSignatureDoesNotJoinIt) {
+  const Heard& original = send_and_stall("key", "X-Signature: a\r\n");
+  const uint64_t before = batches();
+  const Heard& other = send("key");
+  ASSERT_TRUE(is_answered(original, 5s) && is_answered(other, 5s));
+  EXPECT_GT(batches(), before);
+  EXPECT_NE(other.replayed, format_rules::compares_signatures(test::tested_format()));
+}
+
 TEST_F(Retries, ARequestThatIsWithdrawnBeforeItsSealingIsNeverDeliveredAndItsRetryIsNew) {
   const Heard& before = send("before", Await::kReply, "1", 1);
   const Heard& withdrawn = send("key", Await::kSaved, "2", 2);
@@ -112,8 +121,8 @@ TEST_F(Retries, RequestsWithNoKeyAreNeverJoined) {
 
 bool is_replayed_to_a_retry(const Response& response) {
   bool replayed = false;
-  join_retry([](const Answer&) {}, [&](const Answer& answer) { replayed = answer.reply.replayed; })(
-      {.verdict = Verdict::kReplied, .reply = {false, response}});
+  join_retry([](const Answer&) {}, [&](const Answer& answer) { replayed = answer.reply.replayed; },
+             Format::kFifth)({.verdict = Verdict::kReplied, .reply = {false, response}});
   return replayed;
 }
 

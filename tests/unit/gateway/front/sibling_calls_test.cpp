@@ -154,7 +154,8 @@ TEST_F(SiblingCallsTest, AnInheritedCallIsNotSentToANewerNamesake) {
 
 TEST_F(SiblingCallsTest, AResultThatIsPassedOnFreesNoKey) {
   place();
-  reply({429, "Cache-Control: no-cache, no-store\r\nRetry-After: 1\r\n"});
+  reply({429,
+         "Cache-Control: no-cache, no-store\r\nRetry-After: 1\r\nTercet-Nothing-Done: true\r\n"});
   EXPECT_EQ(result.value().headers, "Cache-Control: no-cache\r\nRetry-After: 1\r\n");
 }
 

@@ -39,9 +39,18 @@ TEST(Uploads, ALineThatRetriesKeepLongIsCutToASecond) {
   UploadPacer pacer;
   Duration last_wait{};
   for (RealTime now{1h}; now < RealTime(1h + 30s); now += 20ms) {
-    if (const auto turn = pacer.take(nullptr, kMib, now)) last_wait = *turn - now;
+    const auto turn = pacer.take(nullptr, kMib, now);
+    if (turn) last_wait = *turn - now;
+    if (turn && last_wait > 3s) pacer.on_wasted(std::nullopt, kMib);
   }
   EXPECT_LE(last_wait, 1s);
+}
+
+TEST(Uploads, ClientsThatWaitAreNotRefusedHoweverLongTheyKeepALine) {
+  UploadPacer pacer;
+  RealTime now{1h};
+  for (int waiting = 0; waiting < 8; ++waiting) pacer.take(nullptr, 16 * kMib, now);
+  while ((now += 1s) < RealTime(1h + 60s)) ASSERT_TRUE(pacer.take(nullptr, 16 * kMib, now));
 }
 
 }  // namespace

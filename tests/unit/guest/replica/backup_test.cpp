@@ -142,7 +142,7 @@ TEST_F(ForkedBackups, CannotForgeACallThatNoGuestCouldMake) {
   EXPECT_THAT(refusal_of(state_of(parts), spec_), HasSubstr("open calls"));
 }
 
-TEST_F(ForkedBackups, RefuseOnlyUnknownOrdinaryKeysWhileThoseAreInDoubt) {
+TEST_F(ForkedBackups, RefuseOnlyUnknownKeysThatTheOriginalMayHaveTaken) {
   const auto ask = [](Driver& guest, ByteView key, bool needs_known_key) {
     const InputId id = guest.deliver(
         ClientInput{key, {"POST", "/count"}, CallerIdentity{}, false, needs_known_key});
@@ -153,7 +153,10 @@ TEST_F(ForkedBackups, RefuseOnlyUnknownOrdinaryKeysWhileThoseAreInDoubt) {
   Driver copy("puppet", spec_, state());
   EXPECT_TRUE(ask(copy, "known", true).replayed);
   EXPECT_EQ(ask(copy, "unknown", true).status, 423);
-  EXPECT_EQ(ask(copy, uuid_at(VirtualTime(kLater + 1ms)), true).number(), 2);
+  if (format_rules::doubts_keys_of_fast_clocks(spec_.format)) {
+    EXPECT_EQ(ask(copy, uuid_at(VirtualTime(kLater + 5min)), true).status, 423);
+  }
+  EXPECT_EQ(ask(copy, uuid_at(VirtualTime(kLater + 5min + 1ms)), true).number(), 2);
   EXPECT_EQ(ask(copy, "unknown", false).number(), 3);
 }
 

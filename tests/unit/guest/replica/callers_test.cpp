@@ -139,6 +139,54 @@ TEST_F(KeysOfCallers, OfASignatureOnlyTheSignerIsCompared) {
   }
 }
 
+TEST_F(KeysOfCallers, AKeyThatCanBeGuessedNeedsItsFirstSignature) {
+  start(Format::kFifth);
+  uint32_t number = 0;
+  for (const std::string form :
+       {"Authorization: AWS4-HMAC-SHA256 Credential=ann/20270101/eu/pay, Signature={}\r\n",
+        "Signature: keyId=\"ann\",signature=\"{}\"\r\n", "X-Signature: {}\r\n"}) {
+    const auto sign = [&](int signature) { return fmt::format(fmt::runtime(form), signature); };
+    const std::string key = fmt::format("order-{}", ++number);
+    ASSERT_EQ(pay(key, sign(1)).status, 200);
+    EXPECT_EQ(pay(key).status, 422) << form;
+    EXPECT_EQ(pay(key, sign(2)).status, 422) << form;
+    EXPECT_TRUE(pay(key, sign(1)).replayed) << form;
+    EXPECT_TRUE(pay(key, sign(1), "a later token").replayed) << form;
+    EXPECT_EQ(pay(key, sign(2), "a later token").status, 422) << form;
+    for (const std::string& random :
+         {uuid_at(driver.now(), number), fmt::format("9b1deb4d-3b7d-4bad-9bdd-{:012}", number)}) {
+      ASSERT_EQ(pay(random, sign(1)).status, 200);
+      EXPECT_TRUE(pay(random, sign(2)).replayed) << form;
+    }
+  }
+}
+
+TEST_F(KeysOfCallers, ASignatureIsNotComparedIfItIsIgnoredOrWasNotRecorded) {
+  pay("old", "X-Signature: 1\r\n");
+  driver.replica().raise_format(Format::kFifth);
+  EXPECT_TRUE(pay("old", "X-Signature: 1\r\n").replayed);
+  spec.key_headers.value = {.ignored = {"X-Signature"}};
+  start(Format::kFifth);
+  pay("new", "X-Signature: 1\r\n");
+  EXPECT_TRUE(pay("new", "X-Signature: 2\r\n").replayed);
+}
+
+TEST_F(KeysOfCallers, InFormat5OnlyTercetsOwnHeaderFreesAKey) {
+  start(Format::kFifth);
+  int keys = 0;
+  const auto frees = [&](int status, const std::string& headers) {
+    const Sent sent =
+        identified({fmt::format("/headers/{}", status), headers, std::to_string(++keys)});
+    EXPECT_EQ(driver.ask(sent).status, status);
+    return !driver.ask(sent).replayed;
+  };
+  for (const int status : {200, 401, 402, 429, 500, 503}) {
+    EXPECT_FALSE(frees(status, "Cache-Control: no-store\r\nRetry-After: 1\r\n")) << status;
+    EXPECT_FALSE(frees(status, "Tercet-Nothing-Done: false\r\n")) << status;
+    EXPECT_EQ(frees(status, "A: b\r\nTercet-Nothing-Done: true\r\n"), status != 200) << status;
+  }
+}
+
 TEST_F(KeysOfCallers, AnUpgradeChangesWhichHeadersAreCompared) {
   spec.key_headers.value = {.compared = {"X-Real-IP"}, .ignored = {"Try"}};
   ASSERT_EQ(driver.upgrade(spec, /*force=*/true), "");

@@ -102,9 +102,9 @@ TEST(Credentials, AnHonestRetryMayChangeAllElse) {
   Driver driver("puppet");
   count_as(driver,
            "Authorization: alice\r\nCookie: a=1; b=2\r\nIdempotency-Key: a\r\n"
-           "Traceparent: 1\r\nX-Auth-Signature: 1\r\n");
+           "Traceparent: 1\r\nX-Auth-Nonce: 1\r\n");
   EXPECT_TRUE(count_as(driver,
-                       "X-Auth-Signature: 2\r\ncookie: b=2\r\ncookie: a=1\r\nX-Request-Id: 2\r\n"
+                       "X-Auth-Nonce: 2\r\ncookie: b=2\r\ncookie: a=1\r\nX-Request-Id: 2\r\n"
                        "Idempotency-Key: \"a\"\r\nAUTHORIZATION: alice\r\n")
                   .replayed);
 }
