@@ -49,8 +49,8 @@ std::vector<PathRule> rules_of_any_process() {
         std::error_code missing;
         const fs::path file = fs::canonical(library->dlpi_name, missing);
         auto& found = *static_cast<std::vector<PathRule>*>(into);
-        found.push_back({file.parent_path(), kRead});
-        if (library->dlpi_addr == getauxval(AT_BASE)) found.push_back({file, kRun});
+        const bool is_loader = library->dlpi_addr == getauxval(AT_BASE);
+        found.push_back({file.parent_path(), is_loader ? kRun : kRead});
         return 0;
       },
       &rules);
