@@ -45,6 +45,15 @@ void CommitChain::append(std::vector<Store::Write> writes) {
 
 void CommitChain::amend(std::vector<Store::Write> writes) {
   if (steps_.empty() || steps_.back().sent) return append(std::move(writes));
+  // The last step's transaction has its whole group.
+  size_t first = 0;
+  while (first + steps_[first].followers + 1 < steps_.size()) first += steps_[first].followers + 1;
+  size_t count = writes.size(), bytes = size_of(writes);
+  for (const Step& step : steps_ | std::views::drop(first)) {
+    count += step.writes.size();
+    bytes += size_of(step.writes);
+  }
+  if (count > kMaxWrites || bytes > kMaxBytes) return append(std::move(writes));
   std::ranges::move(writes, std::back_inserter(steps_.back().writes));
 }
 
@@ -129,6 +138,8 @@ void CommitChain::send_next() {
 void CommitChain::send() {
   context_.store.commit(*in_flight_, lifetime_.guard([this](const Result<Store::Outcome>& outcome) {
     last_error_ = outcome ? "" : outcome.error().message;
+    // etcd will never take it. The next leader starts from what is there.
+    if (!outcome && in_flight_->writes.size() > kMaxWrites + 1) return handler_.on_deposed();
     if (!outcome) return retry_->set(context_.loop.now() + timings::kEtcdRetry);
     outcome->committed ? finish(outcome->revision) : inquire();
   }));
