@@ -72,6 +72,30 @@ void ColdPages::prefetch(uint32_t page) {
   if (const Result<PageRef> ref = tree_.find({0, page})) tree_.file().prefetch(*ref);
 }
 
+void ColdPages::remember(uint32_t page, Remembered& into) {
+  if (into.cached.contains(page) || into.stored.contains(page)) return;
+  if (const auto place = places_.find(page); place != places_.end()) {
+    into.cached[page] = frames_[place->second].bytes;
+  } else if (const Result<PageRef> ref = tree_.find({0, page}); succeeds(ref)) {
+    if (!into.claim) into.claim = tree_.file().make_claim();
+    if (!ref->hash.is_zero()) tree_.file().add_to(*into.claim, ref->slot);
+    into.stored[page] = *ref;
+  }
+}
+
+void ColdPages::put_back(const Remembered& remembered,
+                         const std::function<void(uint32_t, ByteView)>& put) {
+  for (const auto& [page, bytes] : remembered.cached) {
+    put(page, view_of_frame(*bytes));
+    trim();
+  }
+  for (const auto& [page, ref] : remembered.stored) {
+    PageBytes content;
+    if (succeeds(tree_.file().read_page(page, ref, content))) put(page, view_of_frame(content));
+    trim();
+  }
+}
+
 void ColdPages::write_back(uint32_t page, const PageBytes& bytes) {
   const ByteView content = view_of_frame(bytes);
   if (!fault_) succeeds(tree_.write(page, content, PageHash::of(content)));

@@ -7,6 +7,7 @@
 // zeros, and sets fault(). All that the replica has done since that was last seen empty is void.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "guest/cold/cold_tree.h"
@@ -17,6 +18,13 @@ class ColdPages {
  public:
   // So many of the first are read at once, and stay in memory. To read them later never fails.
   static constexpr uint32_t kPinnedPages = 4096;
+
+  // What some pages held. Those on the disk stay there, and take about 50 bytes of memory each.
+  struct Remembered {
+    absl::btree_map<uint32_t, std::shared_ptr<PageBytes>> cached;
+    absl::btree_map<uint32_t, PageRef> stored;
+    std::shared_ptr<PageFile::Claim> claim;
+  };
 
   explicit ColdPages(const SharedVersion& base);
 
@@ -30,6 +38,11 @@ class ColdPages {
   void replace(uint32_t page, const PageBytes& content);
   // Has the disk begin to read it.
   void prefetch(uint32_t page);
+
+  // Unless it is remembered already.
+  void remember(uint32_t page, Remembered& into);
+  // Trims as it goes.
+  void put_back(const Remembered& remembered, const std::function<void(uint32_t, ByteView)>& put);
 
   // Goes towards the cache's limit, by a few pages for each that has come in since the last call.
   void trim();

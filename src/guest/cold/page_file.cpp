@@ -68,6 +68,12 @@ std::shared_ptr<PageFile::Claim> PageFile::make_claim() {
   return claim;
 }
 
+void PageFile::add_to(Claim& claim, uint32_t slot) {
+  const std::lock_guard lock(mutex_);
+  claim.slots.push_back(slot);
+  if (is_collecting_) taken_while_collecting_.push_back(slot);
+}
+
 SharedVersion PageFile::publish(Claim& claim, const PageRef& root, uint64_t mended_nodes) {
   SharedVersion version = pin(root);
   const std::lock_guard lock(mutex_);
@@ -149,6 +155,8 @@ Result<uint32_t> PageFile::write_page(Claim& claim, ByteView content) {
     TERCET_TRY(health_);
     while (next_slot_ < is_used_.size() && is_used_[next_slot_]) ++next_slot_;
     slot = next_slot_++;
+    free_slots_ -= slot < is_used_.size() && free_slots_ > 0;
+    ++slots_written_;
     set_slot_bit(is_used_, slot);
     claim.slots.push_back(slot);
     if (unpushed_.size() < kMostUnpushedListed) unpushed_.push_back(slot);
@@ -214,6 +222,12 @@ uint64_t PageFile::size() {
 
 // Collecting.
 
+PageFile::Usage PageFile::usage() {
+  const std::lock_guard lock(mutex_);
+  return {offset_of_slot(is_used_.size() - free_slots_), offset_of_slot(slots_written_),
+          is_collecting_};
+}
+
 void PageFile::make_collection_due() {
   const std::lock_guard lock(mutex_);
   writes_until_collection_ = 0;
@@ -255,6 +269,7 @@ void PageFile::collect() {
   for (const uint32_t slot : taken) set_slot_bit(reached, slot);
   reached.resize(std::max(reached.size(), is_used_.size()));
   is_used_ = std::move(reached);
+  free_slots_ = std::count(is_used_.begin(), is_used_.end(), false);
   next_slot_ = first_slot_;
   std::erase_if(damage_, [this](const auto& item) {
     return item.first >= is_used_.size() || !is_used_[item.first];

@@ -60,6 +60,13 @@ class PageFile : public std::enable_shared_from_this<PageFile> {
     uint64_t mended_nodes = 0;  // As of the nodes that it has in memory.
   };
 
+  // In bytes.
+  struct Usage {
+    uint64_t used = 0;     // By slots that no collection has found free.
+    uint64_t written = 0;  // Since the file was opened.
+    bool is_collecting = false;
+  };
+
   struct Damage {
     TreePosition at;
     PageRef ref;
@@ -88,6 +95,8 @@ class PageFile : public std::enable_shared_from_this<PageFile> {
 
   // For ColdTree.
   std::shared_ptr<Claim> make_claim();
+  // Requires: a version or another claim has that slot.
+  void add_to(Claim& claim, uint32_t slot);
   Result<uint32_t> write_page(Claim& claim, ByteView content);
   Result<uint32_t> write_node(Claim& claim, const TreeNode& node);
   SharedVersion publish(Claim& claim, const PageRef& root, uint64_t mended_nodes);
@@ -100,7 +109,8 @@ class PageFile : public std::enable_shared_from_this<PageFile> {
   // All later reads and writes fail.
   void close();
 
-  // These two take no I/O. If the second is true, collect() must follow.
+  // These three take no I/O. If the last is true, collect() must follow.
+  Usage usage();
   void make_collection_due();
   bool begin_collection_if_due();
   // It frees nothing if it cannot read a node.
@@ -147,6 +157,8 @@ class PageFile : public std::enable_shared_from_this<PageFile> {
   std::vector<std::weak_ptr<Claim>> claims_;
   std::vector<bool> is_used_;  // By slot.
   uint32_t next_slot_ = 0;     // All before it are used.
+  size_t free_slots_ = 0;
+  uint64_t slots_written_ = 0;
 
   bool is_collecting_ = false;
   std::vector<uint32_t> taken_while_collecting_;

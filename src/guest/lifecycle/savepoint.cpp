@@ -168,14 +168,21 @@ void Savepoint::append(const guest::Process& process, Record record, ByteView in
 
 bool Savepoint::undo_some() {
   const memory::UndoLog::State& undo = undo_.state();
+  memory::PagedMemory& files = *memories_.files;
   if (undo.is_recording && journal_.replay_end > 0) {
     for (const auto* pages : {&undo.copied, &undo.zeros}) {
       for (const PageId page : *pages) {
-        if (memories_.files->owns(page)) undone_files_.emplace(page, memories_.file_page(page));
+        if (memory::PagedMemory::is_cold(page)) {
+          files.cold().remember(page - memory::PagedMemory::kFirstColdPage, undone_cold_pages_);
+        } else if (files.owns(page)) {
+          undone_files_.emplace(page, memories_.file_page(page));
+        }
       }
     }
   }
-  return undo_.undo(kPagesAtOnce);
+  const bool is_done = undo_.undo(kPagesAtOnce);
+  if (files.has_cold_pages()) files.cold().trim();
+  return is_done;
 }
 
 void Savepoint::before_first_write(PageId page, ByteView content) {
@@ -186,6 +193,13 @@ void Savepoint::put_files_forward() {
   for (const auto& [page, content] : std::exchange(undone_files_, {})) {
     TERCET_CHECK(memories_.files->put_page(page, content).has_value());
   }
+  if (!memories_.files->has_cold_pages()) return;
+  // Last, since the replay may have written a page that had been undone.
+  memories_.files->cold().put_back(
+      std::exchange(undone_cold_pages_, {}), [this](uint32_t page, ByteView content) {
+        const PageId id = memory::PagedMemory::kFirstColdPage + page;
+        TERCET_CHECK(memories_.files->put_page(id, content).has_value());
+      });
 }
 
 Result<Bytes> Savepoint::replay(const Open& open) {

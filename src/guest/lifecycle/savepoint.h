@@ -80,7 +80,10 @@ class Savepoint final : private memory::PagedMemory::Watcher {
   // One of these must follow. A replay that fails stops short of commits that clients have heard
   // of, so the first makes the files what they were before anything was undone.
   void put_files_forward();
-  void keep_files() { undone_files_.clear(); }
+  void keep_files() {
+    undone_files_.clear();
+    undone_cold_pages_ = {};
+  }
 
  private:
   struct Record;
@@ -98,6 +101,7 @@ class Savepoint final : private memory::PagedMemory::Watcher {
   // What the pages of files held that undoing or replaying has written since. Those two take no
   // virtual time, so this is empty at every snapshot.
   std::map<PageId, Bytes> undone_files_;
+  cold::ColdPages::Remembered undone_cold_pages_;  // Likewise, of undoing. They may be gigabytes.
 };
 
 }  // namespace tercet::replica

@@ -60,6 +60,26 @@ Content many_pages(uint32_t count, char byte) {
 
 uint64_t reads() { return probe_count("cold pages: read one"); }
 
+TEST(ColdPages, RememberedPagesComeBackAfterWritesAndCollections) {
+  TestFile own;
+  ColdPages pages(changed(own.file->pin(), many_pages(200, 'a')));
+  put(pages, many_pages(100, 'b'));
+  Content before = many_pages(100, 'b');
+  before.merge(many_pages(200, 'a'));
+  ColdPages::Remembered remembered;
+  for (const char byte : {'c', 'd', 'e'}) {
+    for (const auto& page : many_pages(300, byte)) pages.remember(page.first, remembered);
+    put(pages, many_pages(300, byte));
+    pages.commit();
+    own.collect();
+  }
+  EXPECT_LE(remembered.cached.size(), own.file->limits().pages);
+  pages.put_back(remembered, [&](uint32_t page, ByteView content) {
+    std::ranges::copy(content, pages.write(page));
+  });
+  EXPECT_EQ(content_of(pages.commit()), before);
+}
+
 TEST(ColdPages, EachVersionKeepsWhatWasFrozenThroughLaterWritesAndCollections) {
   TestFile own, other;
   ColdPages pages(own.file->pin());
