@@ -82,12 +82,14 @@ void Gateway::limit_waiting_copies(RealTime now) {
 
 void Gateway::assign(const GuestSpec& spec, const Assignment& assignment) {
   const GuestId id = spec.id;
+  std::deque<protocol::UndeliveredBatches::Batch> undelivered;
   if (GuestFrontend* frontend = frontend_of(id)) {
     if (assignment.epoch < frontend->epoch()) return;
     if (assignment.epoch == frontend->epoch()) {
       frontend->reassign(spec, assignment);
       return request_poll(id);
     }
+    undelivered = frontend->sequencer().batches_for(assignment);
     unassign(id);
   }
   if (const auto old = unassigned_.find(id); old != unassigned_.end()) {
@@ -96,6 +98,7 @@ void Gateway::assign(const GuestSpec& spec, const Assignment& assignment) {
   }
   auto frontend = std::make_unique<GuestFrontend>(spec, assignment, options_, loop_, *links_,
                                                   archive_links_, [this, id] { request_poll(id); });
+  frontend->sequencer().inherit(std::move(undelivered));
   frontend->sequencer().set_trace_sink(sink_);
   if (cluster_deadline_) frontend->on_cluster_deadline(*cluster_deadline_);
   guests_[id].frontend = std::move(frontend);

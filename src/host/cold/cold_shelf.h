@@ -7,6 +7,7 @@
 #include "common/base/ids.h"
 #include "common/base/time.h"
 #include "guest/cold/page_file.h"
+#include "host/cold/cold_budget.h"
 
 namespace tercet::host {
 
@@ -25,6 +26,7 @@ struct ColdShelf {
   std::shared_ptr<cold::PageFile> file;
   cold::SharedVersion stored;   // The newest snapshot's. Null if that has no cold pages.
   cold::SharedVersion fetched;  // Whole or not, until it is stored or of no more use.
+  ColdBudget budget;
 
  private:
   struct Kept {

@@ -36,7 +36,7 @@ Executor::Slice Executor::run(Order order) {
     plan_ = std::move(order.plan);
     next_action_ = 0;
   }
-  const bool runs = plan_.has_value();
+  const bool runs = plan_.has_value() && !order.rests;
   if (runs) slice.outcome.outputs.reserve(last_outputs_ + last_outputs_ / 2);
   const bool is_played = runs && play(slice);
   if (runs) last_outputs_ = slice.outcome.outputs.size();

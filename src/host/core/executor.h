@@ -23,6 +23,7 @@ class Executor {
 
   struct Order {
     std::optional<protocol::ApplyPlan> plan;  // Only once the last one is finished.
+    bool rests = false;                       // The guest does not run in this slice.
     bool repeat_open_outputs = false;
     SharedProgram program;  // That of the last slice's `missing_module`.
     double scrub_fraction = 0;

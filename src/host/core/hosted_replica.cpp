@@ -148,15 +148,36 @@ bool HostedReplica::may_continue_checkpoint(RealTime now) const {
          (feed_.unwritten() < kCopiedAhead || now - *checkpointing_since_ >= kPacedFor);
 }
 
+// True if the guest must wait for that. See ColdBudget.
+bool HostedReplica::make_cold_room(RealTime now) {
+  ColdShelf& shelf = snapshots_->cold();
+  shelf.budget.set_quota(hints_.cold_pages);
+  if (!shelf.budget.has_quota()) return false;
+  const Index stored = snapshots_->checkpoint().index;
+  if (const auto usage = shelf.file->usage();
+      shelf.budget.is_tight(usage) && !usage.is_collecting) {
+    if (std::exchange(collected_at_, stored) != stored) shelf.file->make_collection_due();
+    if (shelf.file->begin_collection_if_due()) {
+      context_.loop.offload(Lane::kBulk, std::bind_front(&cold::PageFile::collect, shelf.file),
+                            lifetime_.guard([this] { context_.request_poll(*this); }));
+    }
+  }
+  const cold::PageFile::Usage usage = shelf.file->usage();
+  follower_.set_needs_room(shelf.budget.wants_snapshot(usage));
+  return shelf.budget.holds_guest(usage, last_snapshot_begun_ > stored, now);
+}
+
 void HostedReplica::start_slice(RealTime now) {
   if (!executor_ || running_ || awaits_module_) return;
   // One plan can hold many checkpoints.
   if (unfinished_ && outruns_its_disk()) return;
-  if (!unfinished_ && !outruns_its_disk()) order_.plan = follower_.next_plan();
+  const bool rests = order_.rests = make_cold_room(now);
+  if (!unfinished_ && !outruns_its_disk() && !rests) order_.plan = follower_.next_plan();
   if (!executor_) return;  // The follower has found fault with it.
   if (!is_putting_back_ && order_.pages.empty()) order_pages();
-  if (!unfinished_ && !order_.plan && !order_.repeat_open_outputs && order_.scrub_fraction == 0 &&
-      order_.pages.empty() && !order_.corrupt_with && !may_continue_checkpoint(now)) {
+  if ((!unfinished_ || rests) && !order_.plan && !order_.repeat_open_outputs &&
+      order_.scrub_fraction == 0 && order_.pages.empty() && !order_.corrupt_with &&
+      !may_continue_checkpoint(now)) {
     return;
   }
   schedule_scrub(now, kScrubStep);
@@ -207,6 +228,8 @@ void HostedReplica::on_slice(Executor::Slice slice) {
   if (!slice.present.pages.empty()) put_back(std::move(slice.present));
   for (SnapshotPieces& pieces : slice.pieces) {
     if (snapshot_flip_) flip_a_bit(pieces.deltas, *std::exchange(snapshot_flip_, std::nullopt));
+    if (std::exchange(last_snapshot_begun_, pieces.checkpoint) != pieces.checkpoint)
+      snapshots_->cold().budget.on_snapshot_begun(snapshots_->cold().file->usage());
     feed_.add(std::move(pieces));
   }
   follower_.on_outcome(std::move(slice.outcome));
@@ -249,6 +272,7 @@ void HostedReplica::discard_replica() {
   running_ = unfinished_ = awaits_module_ = false;
   checkpointing_since_.reset();
   feed_.forget();
+  last_snapshot_begun_ = 0;
   damaged_pages_.clear();
 }
 
@@ -430,7 +454,9 @@ void HostedReplica::store(const Checkpoint& checkpoint) {
 }
 
 void HostedReplica::note_snapshot() {
-  follower_.set_snapshot_size(snapshots_->reader() ? snapshots_->reader()->size() : 0);
+  const ColdShelf& shelf = snapshots_->cold();
+  const uint64_t cold_bytes = shelf.stored ? shelf.file->usage().used : 0;
+  follower_.set_snapshot_size(snapshots_->reader() ? snapshots_->reader()->size() + cold_bytes : 0);
   // Most damage is mended without a new snapshot.
   const bool is_mending = is_putting_back_ || !damaged_pages_.empty();
   follower_.set_snapshot_damaged(snapshots_->is_damaged() && !is_mending);

@@ -105,6 +105,7 @@ class HostedReplica final : private protocol::Follower::Effects {
   void complete(const std::string& module, std::unique_ptr<replica::Replica> replica);
   bool outruns_its_disk() const;
   bool may_continue_checkpoint(RealTime now) const;
+  bool make_cold_room(RealTime now);
   void start_slice(RealTime now);
   void on_slice(Executor::Slice slice);
   void schedule_scrub(RealTime now, Duration at_least_every);
@@ -148,6 +149,8 @@ class HostedReplica final : private protocol::Follower::Effects {
   RealTime scrubbed_at_;
   std::optional<RealTime> checkpointing_since_;
   SnapshotFeed feed_;
+  Index last_snapshot_begun_ = 0;
+  Index collected_at_ = 0;  // The stored snapshot, when cold pages were last collected for room.
   std::optional<uint64_t> snapshot_flip_;  // An injected fault.
   std::set<PageId> damaged_pages_;         // Yet to be asked of the replica.
   bool is_putting_back_ = false;

@@ -215,8 +215,9 @@ void SnapshotStore::note_cold_pages() {
   constexpr Duration kKeptForOtherSeats = 3s;
   cold::SharedVersion stored = reader_ ? reader_->cold() : nullptr;
   if (stored == cold_.stored) return;
-  cold_.keep_until(std::exchange(cold_.stored, std::move(stored)),
-                   loop_.now() + kKeptForOtherSeats);
+  if (!cold_.budget.is_tight(cold_.file->usage()))
+    cold_.keep_until(cold_.stored, loop_.now() + kKeptForOtherSeats);
+  cold_.stored = std::move(stored);
   cold_.fetched.reset();
 }
 

@@ -5,7 +5,8 @@
 //                      <-       NoSnapshot    if it has a log and has lost its snapshot
 //                      <-       LogStatus
 //   Fetch              <->      Fetched       only while a new gateway looks for the log
-//   FetchEarlier       <->      Fetched       later, if inputs are parked
+//   FetchEarlier       <->      Fetched       later, if a seat is down
+//   DropSpare          ->       keeps no more of what it has cut from its log
 //   Rebuild            ->       gets a snapshot from another host, then says Lost
 //   Supply             ->       lets that host have its snapshot
 //   Follow, Append...  ->
@@ -128,8 +129,15 @@ struct FetchEarlier {
   TERCET_FIELDS(before)
 };
 
+// No seat that is down lacks the entries before this one: see SpareLog.
+struct DropSpare {
+  Index before = 0;
+
+  TERCET_FIELDS(before)
+};
+
 using ToFollower = std::variant<Fence, Fetch, Rebuild, Follow, Append, Admit, Rewind, SwapNotice,
-                                Supply, StandBy, Peers, SnapshotSize, FetchEarlier>;
+                                Supply, StandBy, Peers, SnapshotSize, FetchEarlier, DropSpare>;
 
 // A guest's virtual time, as a host's monotonic clock has carried it on from one epoch's gateway.
 struct ClockReading {
@@ -216,7 +224,7 @@ struct Progress {
   Index synced = 0;
   Index executed = 0;       // The replica has reached the horizon that this entry gives.
   Index stored = 0;         // The checkpoint on its disk,
-  uint16_t stored_mib = 0;  // and that snapshot's size.
+  uint16_t stored_mib = 0;  // and that snapshot's size, with its cold pages.
   // It has made all outputs before this time. That may be in the middle of a later entry.
   VirtualTime reached;
   GuestDemand demand;  // As of `executed`, but for the backlog, which is as of `reached`.
@@ -230,9 +238,11 @@ struct Progress {
   std::optional<VirtualTime> unused_time;  // Format 3 has two fields here.
   bool unused_flag = false;
   uint64_t prepared = 0;  // The last upgrade whose module its host has loaded.
+  // Old versions of cold pages fill its disk, and only a new snapshot frees them.
+  Since<Format::kFifth, bool> needs_room;
 
   TERCET_FIELDS(format, synced, executed, stored, stored_mib, reached, demand, proposals, offer,
-                outputs, hashes, owes_outputs, unused_time, unused_flag, prepared)
+                outputs, hashes, owes_outputs, unused_time, unused_flag, prepared, needs_room)
 };
 
 // What a host has done towards a replica since that was last admitted. See CatchUpMonitor.

@@ -6,15 +6,19 @@
 //
 // So the gateway keeps these entries apart, and puts them back only if nobody has a later snapshot.
 // For a snapshot is much quicker than a replay of the whole pause. The two seats keep them too, for
-// the next gateway: see SpareFetcher.
+// the next gateway: see SpareFetcher. A seat cannot tell that another is down, so it keeps whatever
+// it cuts, until the gateway sends DropSpare.
 #pragma once
 
 #include <utility>
 
+#include "common/base/format_rules.h"
 #include "protocol/core/entry_log.h"
 #include "protocol/core/limits.h"
 
 namespace tercet::protocol {
+
+constexpr format_rules::Rule drops_spare_logs_by_order{Format::kFifth};
 
 template <class Note>
 class SpareLog {
@@ -61,6 +65,13 @@ class SpareLog {
     weight_of_batches_ = weight_of_others_ = 0;
   }
 
+  void drop_before(Index first) {
+    for (; !empty() && lines_.first() < first; lines_.drop_before(lines_.first() + 1)) {
+      const Entry& entry = lines_[lines_.first()];
+      weight_of_its_kind(entry) -= std::min(weight_of_its_kind(entry), entry.weight());
+    }
+  }
+
   void forget() {
     if (!empty()) lines_.restart_at(1);
     weight_of_batches_ = weight_of_others_ = 0;
@@ -68,8 +79,12 @@ class SpareLog {
   }
 
  private:
+  size_t& weight_of_its_kind(const Entry& entry) {
+    return entry.is_batch() ? weight_of_batches_ : weight_of_others_;
+  }
+
   bool make_room(const Entry& entry) {
-    size_t& weight = entry.is_batch() ? weight_of_batches_ : weight_of_others_;
+    size_t& weight = weight_of_its_kind(entry);
     if (weight + entry.weight() > (entry.is_batch() ? kMostOfBatches : kMostOfOthers)) return false;
     weight += entry.weight();
     return true;

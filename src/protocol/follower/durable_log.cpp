@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/base/format_rules.h"
 #include "protocol/core/authenticator.h"
 
 namespace tercet::protocol {
@@ -112,13 +113,21 @@ void DurableLog::on_synced(Ticket ticket) {
   while (synced_ < entries_.last() && is_synced(entries_.note(synced_ + 1).ticket)) ++synced_;
 }
 
+bool DurableLog::may_be_lacked_before(Index index) const {
+  if (drops_spare_logs_by_order(entries_.format())) return first_lacked_ < index;
+  // Inputs are parked only while a seat is down, and that one has no such snapshot.
+  return entries_.has_parked_from(index) || waits_from(entries_, index);
+}
+
+void DurableLog::drop_spare_before(Index index) {
+  first_lacked_ = index;
+  index >= entries_.first() ? spare_.forget() : spare_.drop_before(index);
+}
+
 void DurableLog::start_from(const Checkpoint& snapshot) {
   snapshot_ = snapshot;
   if (snapshot.is_genesis() ? entries_.first() == 1 : entries_.contains(snapshot)) {
-    // Inputs are parked only while a seat is down, and that one has no such snapshot.
-    const bool is_lacked =
-        entries_.has_parked_from(snapshot.index) || waits_from(entries_, snapshot.index);
-    spare_.cut(entries_, snapshot.index, is_lacked);
+    spare_.cut(entries_, snapshot.index, may_be_lacked_before(snapshot.index));
     synced_ = std::max(synced_, snapshot.index - 1);
     return;
   }

@@ -57,6 +57,8 @@ class DurableLog {
 
   // Cuts the log at a snapshot that is on the disk, or empties it if it has no such entry.
   void start_from(const Checkpoint& snapshot);
+  // See DropSpare.
+  void drop_spare_before(Index index);
   void lose_snapshot() { snapshot_.reset(); }
   // The sequencer has ruled the snapshot out, and will have it replaced by another host's.
   void give_up();
@@ -67,9 +69,12 @@ class DurableLog {
   void rewrite();
 
  private:
+  bool may_be_lacked_before(Index index) const;
+
   LogWriter& writer_;
   FollowerLog entries_;           // They start at `snapshot_`, when there is one.
-  SpareLog<FollowerNote> spare_;  // What has been cut since inputs were first parked.
+  SpareLog<FollowerNote> spare_;  // What has been cut, and another seat may lack.
+  Index first_lacked_ = 0;
   std::optional<Checkpoint> snapshot_;
   bool intact_ = false;
   Index whole_at_ = 0;  // A log that is not whole becomes so with this entry.

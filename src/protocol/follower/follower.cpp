@@ -231,6 +231,7 @@ void Follower::report(RealTime now) {
   }
   progress.owes_outputs = !admitted() || outbox_.next_due();
   progress.prepared = prepared_;
+  progress.needs_room = {needs_room_};
   // A snapshot follows any activity, within kSnapshotAge.
   progress.demand.has_run |= is_snapshot_damaged_;
   timer_.on_reported();
@@ -443,6 +444,10 @@ void Follower::take_snapshot_back(const Checkpoint& stored) {
 void Follower::set_snapshot_damaged(bool is_damaged) {
   is_snapshot_damaged_ = is_damaged;
   if (is_damaged) timer_.report_by(kAtOnce);
+}
+
+void Follower::set_needs_room(bool needs_room) {
+  if (!std::exchange(needs_room_, needs_room) && needs_room) timer_.report_by(kAtOnce);
 }
 
 void Follower::on_snapshot_lost() {

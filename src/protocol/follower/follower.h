@@ -108,7 +108,11 @@ class Follower {
   void take_snapshot_back(const Checkpoint& stored);
   // While it is, the follower asks for a new one.
   void set_snapshot_damaged(bool is_damaged);
-  void set_snapshot_size(uint64_t bytes) { stored_mib_ = static_cast<uint16_t>(bytes >> 20); }
+  void set_snapshot_size(uint64_t bytes) {
+    stored_mib_ = std::min<uint64_t>(bytes >> 20, UINT16_MAX);
+  }
+  // See Progress::needs_room.
+  void set_needs_room(bool needs_room);
 
   Tracer& tracer() { return tracer_; }
 
@@ -118,6 +122,7 @@ class Follower {
   void handle(Fence, const Arrival& arrival);
   void handle(const Fetch& fetch, const Arrival&);
   void handle(const FetchEarlier& fetch, const Arrival&);
+  void handle(const DropSpare& order, const Arrival&) { log_.drop_spare_before(order.before); }
   void handle(const Rebuild& order, const Arrival&);
   void handle(const Follow& follow, const Arrival&);
   void handle(Append& append, const Arrival& arrival);
@@ -177,6 +182,7 @@ class Follower {
   VirtualTime reached_;
   uint64_t prepared_ = 0;
   uint16_t stored_mib_ = 0;
+  bool needs_room_ = false;
   size_t wrong_results_ = 0;
   bool is_snapshot_damaged_ = false;
   // By an order to rebuild, until there is a replica again or the snapshot is lost. The replica is

@@ -62,6 +62,13 @@ void Checkpointer::hear_demand(Index executed, const GuestDemand& demand) {
   }
 }
 
+void Checkpointer::make_room(Index stored) {
+  if (stored < snapshot_) return;
+  const VirtualTime soonest = snapshot_anchor_ + kLeastSnapshotGap;
+  checkpoint_due_ = std::min(checkpoint_due_.value_or(kNever), std::max(soonest, disks_free_at()));
+  snapshot_due_ = std::min(snapshot_due_.value_or(kNever), soonest);
+}
+
 // The guest may run for as long as the last checkpoint has held it up.
 void Checkpointer::on_quorum_progress(Index executed, Index stored, VirtualTime now) {
   if (awaits_execution() && executed >= marked_) {

@@ -44,6 +44,8 @@ class Checkpointer {
   void set_keeps_much(bool keeps_much) { keeps_much_ = keeps_much; }
   // Replicas disagree about something, so look now.
   void hurry() { checkpoint_due_ = VirtualTime{}; }
+  // A seat needs a later snapshot than `stored`, whatever its size. See Progress::needs_room.
+  void make_room(Index stored);
   // So that even an idle guest's disks come to hold nothing older.
   void want_format(Format format) {
     if (format_ < format) snapshot_at_once();

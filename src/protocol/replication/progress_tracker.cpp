@@ -251,18 +251,20 @@ Index ProgressTracker::first_needed(RealTime now) const {
   return std::min(first, log.last());
 }
 
-// A disk that comes back old may hold a snapshot, or a log, from before an upgrade. Its replica
-// then waits for a module that etcd let go of when every seat had a later snapshot. A rebuild costs
-// that seat its log, so each of the others must hold all of it.
+// A standby, or a disk that comes back old, may hold a snapshot or a log from before an upgrade.
+// Its replica then waits for a module that was deleted when every seat had a later snapshot. A
+// rebuild costs it its log, so enough other seats to save an entry must hold all of that.
 bool ProgressTracker::is_outdated(Slot slot) const {
-  const Replicator& seat = (*this)[slot];
-  if (!seat.is_stuck() || seat.is_admitted() || !is_seat(slot)) return false;
-  return std::ranges::all_of(order_, [&](Slot each) {
+  const Replicator& follower = (*this)[slot];
+  if (!follower.is_stuck() || follower.has_caught_up()) return false;
+  const Slots others = Slots(quorum_.seats).reset(slot);
+  const Slots ahead = slots_where([&](Slot each) {
+    if (!others[each]) return false;
     const Replicator& other = (*this)[each];
-    return each == slot || !is_seat(each) ||
-           (other.is_admitted() && other.stored() > seat.stored() &&
-            other.synced() >= seat.status().last);
+    return other.is_admitted() && other.stored() > follower.stored() &&
+           other.synced() >= follower.status().last;
   });
+  return ahead == others || quorum_.before_change().met_by(ahead);
 }
 
 void ProgressTracker::monitor_catch_ups(RealTime now) {

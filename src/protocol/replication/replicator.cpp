@@ -159,7 +159,7 @@ void Replicator::send(const ToFollower& message) {
 
 void Replicator::fence(RealTime now) {
   session_ = ++shared_.last_session.number;
-  notice_given_ = noted_ = peers_named_ = 0;
+  notice_given_ = noted_ = peers_named_ = spare_dropped_before_ = 0;
   says_no_snapshot_ = false;
   enter(Stage::kFencing, now);
   send(Fence{named_in_});
@@ -242,6 +242,11 @@ void Replicator::name_peers(const Assignment& assignment) {
   if (!is_admitted() || stored_ <= Checkpoint{}.index || peers_named_ == assignment.version) return;
   peers_named_ = assignment.version;
   send(Peers{assignment.seats});
+}
+
+void Replicator::drop_spare_before(Index index) {
+  if (!is_following() || index <= Checkpoint{}.index) return;
+  if (std::exchange(spare_dropped_before_, index) != index) send(DropSpare{index});
 }
 
 void Replicator::close_session(RealTime now) {

@@ -88,6 +88,8 @@ class Replicator {
   void give_notice(const SwapNotice& notice);
   // Once in each session for each version of the assignment, when it votes and has a snapshot.
   void name_peers(const Assignment& assignment);
+  // See DropSpare. Once in each session for each index.
+  void drop_spare_before(Index index);
   bool has_noted(const SwapNotice& notice) const { return noted_ == notice.version; }
   // It will be fenced again, after a wait that grows with each session that came to nothing.
   void close_session(RealTime now);
@@ -173,6 +175,7 @@ class Replicator {
   uint64_t notice_given_ = 0;  // The versions of SwapNotices, in this session.
   uint64_t noted_ = 0;
   uint64_t peers_named_ = 0;  // The assignment's version, likewise.
+  Index spare_dropped_before_ = 0;
 };
 
 }  // namespace tercet::protocol

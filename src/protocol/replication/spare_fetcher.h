@@ -1,6 +1,6 @@
 // How a gateway that takes over during a pause comes by the SpareLog that the last one had.
 //
-// The log that it adopts begins at a snapshot which holds parked inputs, and the seat that is down
+// The log that it adopts begins at a snapshot that two seats have stored, and one that is down
 // cannot go on from there. So it asks the seats that vote for the entries before that, from the
 // last one backwards. Nothing waits for this. Each must be the very entry that the next one's MAC
 // names. The seats are asked in turn, so one that lies or is slow keeps nothing from it.

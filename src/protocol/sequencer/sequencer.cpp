@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <limits>
 
 #include "common/base/codec.h"
 #include "common/base/format_rules.h"
@@ -36,14 +35,12 @@ void keep_times_in_range(Progress& progress) {
 
 // One that votes and is heard does not count, or a liar could have much kept by saying that it
 // lags.
-Index synced_by_absent_seats(const ProgressTracker& tracker, RealTime now) {
-  Index least = std::numeric_limits<Index>::max();
-  for (const Slot slot : tracker.slots()) {
+Slots absent_seats_behind(Index index, const ProgressTracker& tracker, RealTime now) {
+  return slots_where([&](Slot slot) {
+    if (!tracker.is_seat(slot)) return false;
     const Replicator& seat = tracker[slot];
-    const bool is_present = seat.is_admitted() && now - seat.heard_at() < kMaxGap;
-    if (tracker.is_seat(slot) && !is_present) least = std::min(least, seat.synced());
-  }
-  return least;
+    return seat.synced() < index && !(seat.is_admitted() && now - seat.heard_at() < kMaxGap);
+  });
 }
 
 }  // namespace
@@ -83,6 +80,12 @@ ProgressTracker::Change Sequencer::apply(const Assignment& assignment) {
 void Sequencer::order_upgrade(const std::optional<Upgrade>& upgrade) {
   upgrades_.order(upgrade);
   if (upgrade) health_.note_program(upgrade->to.program_size);
+}
+
+// An epoch in between may have delivered them.
+std::deque<UndeliveredBatches::Batch> Sequencer::batches_for(const Assignment& next) const {
+  if (!next.forced || next.epoch.value != assignment_.epoch.value + 1) return {};
+  return undelivered_.for_next_epoch(commit_index_);
 }
 
 void Sequencer::reassign(const Assignment& assignment, RealTime now) {
@@ -160,10 +163,10 @@ void Sequencer::poll(Now now) {
   if (recovery_ && recovery_->advance(assignment_, now.real)) begin_epoch(now);
   for (const Slot slot : tracker_.slots()) supervisor_.supervise(slot, now.real);
   tracker_.monitor_catch_ups(now.real);
-  if (spare_fetcher_ && synced_by_absent_seats(tracker_, now.real) >= log_.first()) {
+  if (spare_fetcher_ && absent_seats_behind(log_.first(), tracker_, now.real).none()) {
     spare_fetcher_.reset();
   }
-  if (spare_fetcher_) spare_fetcher_->poll(now.real);
+  if (spare_fetcher_ && !tracker_.no_seat_is_down()) spare_fetcher_->poll(now.real);
   upgrades_.poll(now.real);
   if (swap_.prepare(now.real)) tracker_.trace_seats(timing_, tracer_);
   swap_.give_notice();
@@ -211,6 +214,7 @@ void Sequencer::begin_epoch(Now now) {
   }
   for (Index index = log_.first(); index <= log_.last(); ++index) {
     decider_.note(log_[index]);
+    undelivered_.note(log_[index]);
     checkpointer_.note(log_[index]);
     timekeeper_.note(log_[index]);
     upgrades_.note(log_[index]);
@@ -220,8 +224,11 @@ void Sequencer::begin_epoch(Now now) {
       tracer_.trace(trace::Adopted{log_[index].id(), checksum(encode(log_[index]))});
     }
   }
+  undelivered_.on_adopted(log_);
   if (decider_.first_undecided()) TERCET_PROBE("recovery: adopted an undecided batch");
-  if (log_.has_parked_from(log_.first())) {
+  const bool may_seats_have_more =
+      drops_spare_logs_by_order(log_.format()) || log_.has_parked_from(log_.first());
+  if (may_seats_have_more && log_.first() > Checkpoint{}.index) {
     spare_fetcher_.emplace(authenticator_, tracker_, log_, spare_log_);
   }
   is_restoring_ = is_restoring_ && !tracker_.quorum().met_by(tracker_.with_snapshots());
@@ -274,10 +281,12 @@ ReleasePolicy::Position Sequencer::position(RealTime now) const {
 }
 
 std::optional<RealTime> Sequencer::next_entry_due(RealTime now) const {
-  if (!can_seal() || is_handing_over_) return std::nullopt;
+  if (!can_seal()) return std::nullopt;
   const auto tick_after = [&](Index index) {
     return round_up(log_.note(index).when + 1ns, timing_.tick);
   };
+  if (undelivered_.has_lost_ones()) return tick_after(log_.last());
+  if (is_handing_over_) return std::nullopt;
   if (!unannounced_.empty()) return tick_after(unannounced_.front().batch);
   if (wants_entry_after_ == log_.last() || is_recall_due()) return tick_after(log_.last());
 
@@ -338,12 +347,15 @@ void Sequencer::stamp_parking(Entry& entry, RealTime now) const {
 
 void Sequencer::seal_if_needed(RealTime now) {
   const auto due = next_entry_due(now);
-  if (due && *due <= now && tick_is_free(now)) seal({}, now);
+  if (!due || *due > now || !tick_is_free(now)) return;
+  UndeliveredBatches::Batch lost;
+  if (undelivered_.has_lost_ones()) lost = undelivered_.take_lost_one();
+  seal({std::move(lost.inputs), lost.count}, now);
 }
 
 bool Sequencer::takes_batch(RealTime now) const {
   return can_seal() && !is_restoring_ && !awaits_archive() && tick_is_free(now) &&
-         !is_handing_over_;
+         !is_handing_over_ && !undelivered_.has_lost_ones();
 }
 
 const Entry& Sequencer::seal(Inputs inputs, RealTime now) {
@@ -418,6 +430,7 @@ const Entry& Sequencer::append(Entry entry, Sealing sealing) {
   if (entry.agreed) authenticator_.sign(*entry.agreed);
   authenticator_.sign(entry, log_.empty() ? Digest{} : log_[log_.last()].mac);
   decider_.note(entry);
+  undelivered_.note(entry);
   checkpointer_.note(entry);
   upgrades_.note(entry);
   log_.append(std::move(entry), sealing);
@@ -453,9 +466,7 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
   advance_commit_index();
   tracker_.measure_pace(now);
   hear_demand(progress, now);
-  const Index first = tracker_.first_needed(now);
-  spare_log_.cut(log_, first,
-                 synced_by_absent_seats(tracker_, now) < std::max(first, log_.first()));
+  cut_log(now);
 
   if (!hear_proposals(slot, progress, now)) return supervisor_.convict(slot, now);
   joiners_[slot].join(progress.outputs, latest_joined_);
@@ -468,6 +479,17 @@ void Sequencer::on_progress(Slot slot, Progress& progress, RealTime now) {
   }
   release_->on_progress(slot, progress, commit_index_, now);
   hear_hashes(slot, progress, now);
+}
+
+void Sequencer::cut_log(RealTime now) {
+  const Index first = std::max(tracker_.first_needed(now), log_.first());
+  const Slots behind = absent_seats_behind(first, tracker_, now);
+  spare_log_.cut(log_, first, behind.any());
+  // With three of four seats, two lost disks still leave one that can go on.
+  if (!drops_spare_logs_by_order(log_.format()) || !tracker_.are_enough_to_decide(~behind)) {
+    return;
+  }
+  for (const Slot slot : tracker_.slots()) tracker_[slot].drop_spare_before(first);
 }
 
 void Sequencer::advance_commit_index() {
@@ -484,6 +506,7 @@ void Sequencer::advance_commit_index() {
 void Sequencer::hear_demand(const Progress& progress, RealTime now) {
   checkpointer_.set_keeps_much(has_halted(lifecycle()) && tracker_.agreed_backlog().was_full());
   checkpointer_.hear_demand(progress.executed, progress.demand);
+  if (progress.needs_room.value) checkpointer_.make_room(progress.stored);
   checkpointer_.on_quorum_progress(tracker_.pace().passed(),
                                    tracker_.reached(tracker_.quorum(), &Replicator::stored),
                                    clock_.anchor(now));

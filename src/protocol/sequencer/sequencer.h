@@ -19,6 +19,7 @@
 #include "protocol/sequencer/guest_reporter.h"
 #include "protocol/sequencer/release_policy.h"
 #include "protocol/sequencer/timekeeper.h"
+#include "protocol/sequencer/undelivered_batches.h"
 #include "protocol/sequencer/upgrade_tracker.h"
 #include "protocol/sequencer/vote.h"
 
@@ -54,6 +55,12 @@ class Sequencer {
   // `log_key` is the secret of LogAuthenticator.
   Sequencer(const GuestSpec& spec, const Assignment& assignment, ByteView log_key,
             Checkpointer::Ages ages, Effects& effects);
+
+  // If `next` is forced, its sequencer must inherit these before its first poll.
+  std::deque<UndeliveredBatches::Batch> batches_for(const Assignment& next) const;
+  void inherit(std::deque<UndeliveredBatches::Batch> batches) {
+    undelivered_.inherit(std::move(batches));
+  }
 
   // A later version, of the same epoch.
   void reassign(const Assignment& assignment, RealTime now);
@@ -101,7 +108,9 @@ class Sequencer {
   // While this is set nothing is sealed, so that the next gateway can be told where the log ends.
   void set_handing_over(bool is_handing_over) { is_handing_over_ = is_handing_over; }
   bool is_handing_over() const { return is_handing_over_; }
-  bool has_unsaved_entries() const { return commit_index_ < log_.last(); }
+  bool has_unsaved_entries() const {
+    return commit_index_ < log_.last() || undelivered_.has_lost_ones();
+  }
 
   // Every entry up to here is saved, that is, synced on two seats.
   Index commit_index() const { return commit_index_; }
@@ -190,6 +199,7 @@ class Sequencer {
   void announce(const Decider::Batch& batch);
 
   void on_progress(Slot slot, Progress& progress, RealTime now);
+  void cut_log(RealTime now);
   void advance_commit_index();
   void hear_demand(const Progress& progress, RealTime now);
   // False if no honest seat could have made them.
@@ -229,6 +239,7 @@ class Sequencer {
 
   Decider decider_;
   ParkingWatch parking_;
+  UndeliveredBatches undelivered_;
   std::vector<Decision> unannounced_;
   Checkpointer checkpointer_;
   UpgradeTracker upgrades_{tracker_};

@@ -63,7 +63,7 @@ void UpgradeTracker::look_at_modules(RealTime now) {
 }
 
 void UpgradeTracker::look_at_snapshots() {
-  // A standby that is left without its module stalls, and is replaced.
+  // A standby that is left without its module is given a later snapshot: see is_outdated().
   const auto is_past = [&](Slot slot) {
     return followers_.is_standby(slot) || followers_[slot].stored() > oldest_unsettled_->by;
   };

@@ -84,6 +84,7 @@ void Printer::print_arrival(const HostId& to, const ToFollower& message) {
           },
           [&](const Supply& supply) { say("sessions", "Supply to " + supply.to.value); },
           [&](const Peers&) { say("sessions", "Peers"); },
+          [&](const DropSpare&) { say("spares", "DropSpare"); },
           [&](const SnapshotSize&) { say("sessions", "SnapshotSize"); },
           [&](const StandBy&) { say("sessions", "StandBy"); },
           [&](const Rewind&) { say("sessions", "Rewind"); },

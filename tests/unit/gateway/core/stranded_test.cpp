@@ -25,7 +25,7 @@ class TwoSeatsLost : public Stage {
     ASSERT_TRUE(reaches(GuestState::kPaused));
     world.scheduler.run_for(1s);
   }
-  // The two seats cut their logs before anything is parked, so no new gateway gets that part.
+  // The two seats cut their logs before anything is parked.
   void leave_the_third_behind() {
     call();
     kill_host(2);
@@ -43,6 +43,14 @@ class TwoSeatsLost : public Stage {
   }
 };
 
+// In format 4, no new gateway gets what leave_the_third_behind() has cut.
+class TwoSeatsLostWithNoSpareLog : public TwoSeatsLost {
+ protected:
+  TwoSeatsLostWithNoSpareLog() {
+    spec.format = assignment.format = std::min(spec.format, Format::kFourth);
+  }
+};
+
 TEST_F(TwoSeatsLost, DoNotStrandAGatewayWhoseLogTheThirdCanFollow) {
   call();
   pass_a_checkpoint();
@@ -56,7 +64,7 @@ TEST_F(TwoSeatsLost, DoNotStrandAGatewayWhoseLogTheThirdCanFollow) {
   EXPECT_TRUE(call("saved").replayed);
 }
 
-TEST_F(TwoSeatsLost, StrandAGatewayWhoseLogBeginsTooLateForTheThird) {
+TEST_F(TwoSeatsLostWithNoSpareLog, StrandAGatewayWhoseLogBeginsTooLateForTheThird) {
   call();
   leave_the_third_behind();
   lose_two_disks();
@@ -65,7 +73,7 @@ TEST_F(TwoSeatsLost, StrandAGatewayWhoseLogBeginsTooLateForTheThird) {
   EXPECT_TRUE(is_ever_stranded());
 }
 
-TEST_F(TwoSeatsLost, LeaveTheThirdItsSnapshotForARecoveryThatIsForced) {
+TEST_F(TwoSeatsLostWithNoSpareLog, LeaveTheThirdItsSnapshotForARecoveryThatIsForced) {
   call("early");
   pass_a_checkpoint();
   leave_the_third_behind();
@@ -78,6 +86,38 @@ TEST_F(TwoSeatsLost, LeaveTheThirdItsSnapshotForARecoveryThatIsForced) {
   start_host(1);
   ASSERT_TRUE(reaches(GuestState::kServing));
   EXPECT_TRUE(call("early").replayed);
+}
+
+TEST_F(TwoSeatsLostWithNoSpareLog, LoseNothingByForceThatTheGatewayHasAcknowledged) {
+  pass_a_checkpoint();
+  leave_the_third_behind();
+  for (const char* key : {"first", "second"}) {
+    ASSERT_TRUE(is_answered(send(key, Await::kSaved)));
+    pass_a_checkpoint();
+  }
+  lose_two_disks();
+  for (size_t host = 0; host < 3; ++host) start_host(host);
+  ASSERT_TRUE(is_ever_stranded());
+  force_a_recovery();
+  force_a_recovery();
+  ASSERT_TRUE(reaches(GuestState::kServing));
+  const auto next = call().field("seq");
+  EXPECT_EQ(call("first").field("seq"), next - 2);
+  EXPECT_EQ(call("second").field("seq"), next - 1);
+}
+
+TEST_F(TwoSeatsLost, RepeatNothingByForceThatTheLogStillHas) {
+  const auto before = call().field("seq");
+  kill_host(2);
+  for (int each = 0; each < 2; ++each) {
+    pass_a_checkpoint();
+    pass_a_checkpoint();
+    ASSERT_TRUE(is_answered(send("", Await::kSaved)));
+  }
+  force_a_recovery();
+  start_host(2);
+  ASSERT_TRUE(reaches(GuestState::kServing));
+  EXPECT_EQ(call().field("seq"), before + 3);
 }
 
 TEST_F(TwoSeatsLost, LoseNothingThatWasParkedWhileTheThirdWasDown) {
@@ -155,15 +195,30 @@ TEST_F(TwoSeatsLost, LoseNothingThatWasParkedThoughEveryNodeRestartedMeanwhile) 
   EXPECT_EQ(call().field("seq"), 14);
 }
 
-// An open bug, so the promise is expected to fail: the gateway should not be stranded.
-TEST_F(TwoSeatsLost, OpenBugLoseNothingThatWasParkedThoughASnapshotCameBeforeAnyWaited) {
+TEST_F(TwoSeatsLost, LoseNothingThatWasParkedThoughASnapshotCameBeforeAnyWaited) {
+  if (spec.format < Format::kFifth) GTEST_SKIP() << "its seats get no DropSpare";
   pass_a_checkpoint();
   leave_the_third_behind();
   lose_two_disks();
   for (size_t host = 0; host < 3; ++host) start_host(host);
-  const bool needs_force = is_ever_stranded();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(needs_force), "needs_force");
-  force_a_recovery();
+  ASSERT_FALSE(is_ever_stranded());
+  ASSERT_TRUE(reaches(GuestState::kServing));
+  EXPECT_TRUE(call("saved").replayed);
+}
+
+// An open bug, so the promise is expected to fail. No controller has heard how far the log is
+// saved.
+TEST_F(TwoSeatsLost, OpenBugLoseNothingToOldCopiesOfTheirDisks) {
+  call();
+  kill_host(2);
+  const std::array copies{machines[0].disk.image(), machines[1].disk.image()};
+  ASSERT_TRUE(is_answered(send("saved", Await::kSaved)));
+  for (size_t host = 0; host < 2; ++host) {
+    kill_host(host);
+    machines[host].disk.restore(copies[host]);
+  }
+  start_gateway();
+  for (size_t host = 0; host < 3; ++host) start_host(host);
   ASSERT_TRUE(reaches(GuestState::kServing));
   const bool is_kept = call("saved").replayed;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
@@ -177,9 +232,20 @@ class TwoSeatsLostInAVeryLongPause : public TwoSeatsLost {
     spec.mips = 1;
   }
 
+  bool comes_to_log_the_payment() {
+    return world.scheduler.run_until(
+        [&] {
+          const protocol::FollowerLog& log = *machines[2].host->log_of(spec.id);
+          for (Index index = log.first(); index <= log.last(); ++index) {
+            if (log[index].inputs.view().find("the payment") != ByteView::npos) return true;
+          }
+          return false;
+        },
+        5s);
+  }
   void pause_until_the_spare_log_overflows() {
     kill_host(2);
-    ASSERT_TRUE(is_answered(send("saved", Await::kSaved)));
+    ASSERT_TRUE(is_answered(send("saved", Await::kSaved, "the payment")));
     const protocol::FollowerLog& log = *machines[0].host->log_of(spec.id);
     constexpr Index kMostKept = protocol::kCheckpointBytes / sizeof(protocol::Entry);
     const Index enough = log.last() + kMostKept + 1;
@@ -189,8 +255,8 @@ class TwoSeatsLostInAVeryLongPause : public TwoSeatsLost {
 };
 
 // An open bug, so the promise is expected to fail: the gateway should not be stranded. That it is
-// must show, and a forced recovery must work. This test fails once the bug is gone.
-TEST_F(TwoSeatsLostInAVeryLongPause, OpenBugLoseNothingThatWasParked) {
+// must show, and a forced recovery must keep what was parked.
+TEST_F(TwoSeatsLostInAVeryLongPause, OpenBugNeedNoForce) {
   pass_a_checkpoint();
   pause_until_the_spare_log_overflows();
   lose_two_disks();
@@ -201,13 +267,28 @@ TEST_F(TwoSeatsLostInAVeryLongPause, OpenBugLoseNothingThatWasParked) {
   force_a_recovery();
   start_host(0);
   start_host(1);
+  EXPECT_TRUE(comes_to_log_the_payment());
   EXPECT_TRUE(reaches(GuestState::kServing));
 }
 
-class TwoSeatsLostButForOneLog : public TwoSeatsLost {
+// An open bug too.
+TEST_F(TwoSeatsLostInAVeryLongPause, OpenBugLoseNothingThoughTheGatewayChanged) {
+  pass_a_checkpoint();
+  pause_until_the_spare_log_overflows();
+  change_the_gateway();
+  lose_two_disks();
+  for (size_t host = 0; host < 3; ++host) start_host(host);
+  ASSERT_TRUE(is_ever_stranded());
+  force_a_recovery();
+  const bool is_kept = comes_to_log_the_payment();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
+  EXPECT_TRUE(reaches(GuestState::kServing));
+}
+
+class TwoSeatsLostButForOneLog : public TwoSeatsLostWithNoSpareLog {
  protected:
   void SetUp() override {
-    TwoSeatsLost::SetUp();
+    TwoSeatsLostWithNoSpareLog::SetUp();
     call("early");
     // So much that no disk keeps its log from the beginning.
     for (int each = 0; each < 8; ++each) {

@@ -35,6 +35,25 @@ TEST_F(ProgressTrackerTest, AQuorumHasComeAsFarAsItsSecondMember) {
   EXPECT_EQ(saved(), 6u);
 }
 
+TEST_F(ProgressTrackerTest, AStuckLearnerIsOutdatedOnceTwoSeatsHaveALaterSnapshot) {
+  admit({"a", "b"});
+  name_d_to_replace_c();
+  Replicator& learner = tracker[slot("d")];
+  fence("d", intact_log(10));
+  ASSERT_TRUE(learner.start_following({}, now));
+  now += 4s;
+  ASSERT_TRUE(learner.hears(transport.last_session("d"), now));
+  learner.supervise(4s, 1s, now);
+  ASSERT_TRUE(learner.is_stuck());
+
+  report("a", {.synced = 10, .stored = 8});
+  EXPECT_FALSE(tracker.is_outdated(slot("d")));
+  report("b", {.synced = 9, .stored = 8});
+  EXPECT_FALSE(tracker.is_outdated(slot("d"))) << "it has the second copy of an entry";
+  report("b", {.synced = 10, .stored = 8});
+  EXPECT_TRUE(tracker.is_outdated(slot("d")));
+}
+
 class HungDiskTest : public ProgressTrackerTest {
  protected:
   HungDiskTest() { admit({"a", "b", "c"}); }
