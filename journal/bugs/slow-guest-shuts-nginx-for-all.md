@@ -4,12 +4,12 @@ Script: `slow-guest-shuts-nginx-for-all`
 
 Found by: a model's outside check of clients and connectors.
 
-**How it showed.** Every tenant got 503.
+**How it showed.** Another guest's clients got 503 for 150 of 150 requests.
 
-**Cause.** nginx counted one guest's timeouts against the gateways.
+**Cause.** nginx counts a guest's timeout as its gateway's failure.
 
-**Mend.** `max_fails=0`, and a third try for a request that was not sent.
+**Mend.** A request for which nginx finds no live gateway goes on to a list with no such checks. The first mend only dropped the checks, but all three tries could then go to one frozen gateway.
 
 **Test.** `Clients.a_slow_guests_timeouts_take_no_gateway_out_of_nginx`
 
-**Cost.** A dead gateway is tried in its turn, for up to 1 s.
+**Cost.** A longer nginx.conf.

@@ -181,7 +181,7 @@ Http2Pool::Http2Pool(Loop& loop, const Client::Options& options, Dial dial)
 Http2Pool::~Http2Pool() = default;
 
 void Http2Pool::send(const Request& request, Duration timeout, Client::Done done,
-                     Client::OnLarge on_large, Client::Reuse) {
+                     Client::OnLarge on_large, Client::Reuse, Client::MoreTime) {
   TERCET_CHECK(!on_large);
   Channel& channel = choose_channel();
   if (channel.load() < options_.waiting) return channel.send(request, timeout, std::move(done));

@@ -17,7 +17,7 @@ class Http2Pool final : public OriginPool {
   ~Http2Pool() override;
 
   void send(const Request& request, Duration timeout, Client::Done done, Client::OnLarge on_large,
-            Client::Reuse) override;
+            Client::Reuse, Client::MoreTime) override;
   bool tidy(RealTime now) override;
 
  private:

@@ -12,7 +12,7 @@ class RealCaller::Transport final : public front::CallTransport {
 
   Send sender_for(const Path&) override { return std::bind_front(&Transport::send, this); }
   void send(const Request& request, Duration timeout, const http::Client::Done& done,
-            const http::Client::OnLarge&, http::Client::Reuse) {
+            const http::Client::OnLarge&, http::Client::Reuse, const http::Client::MoreTime&) {
     const Bytes key(http::find_header(request.headers, "idempotency-key").value());
     const auto [guest, number] = owner_.calls_by_key_.at(key);
     owner_.fleet_.on_call(owner_.machine_, {.id = guest}, number, {timeout, request}, done);

@@ -21,8 +21,6 @@ constexpr Duration kMoveLimit = 1500ms;
 // Longer than a guest takes to drain, and shorter than hosts wait before they refuse its last
 // epoch.
 constexpr Duration kLetGoLimit = 800ms;
-// A call lasts a minute at most, and a guest seldom moves more often than this in one.
-constexpr size_t kFormerGateways = 4;
 
 bool is_a_secret_in_hex(std::string_view text) {
   return text.size() == 2 * sizeof(Secret) &&
@@ -253,17 +251,20 @@ void GatewayAgent::note_former_gateway(const GuestRecord& before, const GuestRec
   const GatewayId& gateway = before.assignment.gateway;
   if (!now) former_gateways_.erase(before.spec.id);
   if (!now || gateway == now->assignment.gateway || gateway == id_) return;
-  std::vector<GatewayId>& former = former_gateways_[before.spec.id];
-  std::erase(former, gateway);
-  if (former.size() == kFormerGateways) former.erase(former.begin());
-  former.push_back(gateway);
+  add_former_gateway(former_gateways_[before.spec.id], gateway);
 }
 
 std::vector<Address> GatewayAgent::former_relays(GuestId guest) const {
+  const auto record = by_id_.find(guest);
+  if (record == by_id_.end()) return {};
+  const std::vector<GatewayId>& listed = record->second->assignment.takeover.former_gateways;
+  std::set<GatewayId> former(listed.begin(), listed.end());
+  // A controller of format 4 lists none, and a rebuilt etcd has lost them.
+  if (const auto seen = former_gateways_.find(guest); seen != former_gateways_.end())
+    former.insert(seen->second.begin(), seen->second.end());
+  former.erase(id_);
   std::vector<Address> relays;
-  const auto former = former_gateways_.find(guest);
-  if (former == former_gateways_.end()) return relays;
-  for (const GatewayId& gateway : former->second) {
+  for (const GatewayId& gateway : former) {
     const auto relay = relays_.find(gateway);
     if (relay != relays_.end() && !relay->second.empty()) relays.push_back(relay->second);
   }

@@ -62,7 +62,7 @@ class GatewayAgent {
   // Until knows_routes(), an unknown guest may yet exist.
   Route find(std::string_view name) const;
   Route find(GuestId guest) const;
-  // Of the other gateways that have had the guest last, as far as this one has seen.
+  // Of the other gateways that have had the guest last.
   std::vector<Address> former_relays(GuestId guest) const;
   bool knows_routes() const { return mirror_.revision() != 0; }
   // If not, an unknown guest may be one that a rebuild has yet to bring back.

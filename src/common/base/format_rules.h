@@ -58,6 +58,10 @@ constexpr Rule has_partner_settings{Format::kFourth};
 constexpr Rule sends_calls_at_most_once{Format::kFourth};
 // A former gateway lists the epochs in which it did not send a call.
 constexpr Rule lists_unsent_epochs{Format::kFourth};
+// In format 5 it also claims the replies that it still owes its clients from the next gateway.
+constexpr Rule claims_replies{Format::kFifth};
+// And a webhook is delivered by a 2xx whose body could not be read. It goes by the settings.
+constexpr Rule judges_webhooks_by_heads{Format::kFifth};
 // No poll ends a step of an upgrade, and an upgrade has UpgradeTerms.
 constexpr Rule upgrades_by_stated_steps{Format::kFourth};
 // Format 5's upgrades also await work that follows a reply, and take no file for proof that memory

@@ -76,11 +76,21 @@ struct Takeover {
   uint64_t slips = 0;
   Duration slip_debt{};
   Duration leak_debt{};
+  // Those that have had the guest last, oldest first. Each may still have one of its calls open.
+  std::vector<GatewayId> former_gateways;
 
   bool operator==(const Takeover&) const = default;
   TERCET_FIELDS(is_excused, saved, is_clean, third_seat_wait, awaits_last_gateway, slips, slip_debt,
-                leak_debt)
+                leak_debt, former_gateways)
 };
+
+inline void add_former_gateway(std::vector<GatewayId>& former, const GatewayId& gateway) {
+  // A call lasts a minute at most, and a guest does not visit more gateways than this in one.
+  constexpr size_t kMost = 8;
+  std::erase(former, gateway);
+  if (former.size() >= kMost) former.erase(former.begin());
+  former.push_back(gateway);
+}
 
 struct Assignment {
   // Rises with every change to this record.

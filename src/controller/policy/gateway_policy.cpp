@@ -178,11 +178,14 @@ Takeover describe_takeover(const Observation& seen, const Handover& handover) {
   const GatewayId& last = guest.assignment().gateway;
   const bool is_planned =
       handover.cause == Handover::Cause::kPlanned || handover.cause == Handover::Cause::kOrdered;
+  std::vector<GatewayId> former = guest.assignment().takeover.former_gateways;
+  add_former_gateway(former, last);
   return {.is_excused = handover.is_excused(),
           .is_clean = report && report->is_handed_over.value,
           .third_seat_wait = are_all_heard ? std::max(0ns, timings::kThirdSeatWait - outage) : 0ns,
           // One that is stopping never serves on.
-          .awaits_last_gateway = is_planned && !seen.health.is_leaving(last)};
+          .awaits_last_gateway = is_planned && !seen.health.is_leaving(last),
+          .former_gateways = std::move(former)};
 }
 
 std::optional<Handover> review_gateway(const Observation& seen, const Guest& guest) {

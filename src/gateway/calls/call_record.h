@@ -36,6 +36,13 @@ class CallRecord {
   // Its result is saved, or it was sent and will have none here.
   void forget(uint64_t number);
 
+  // True a few times a second: the former gateways are then to hear that their results are wanted.
+  bool is_reminder_due(RealTime now) {
+    if (now < next_reminder_) return false;
+    next_reminder_ = now + 200ms;
+    return true;
+  }
+
   // Drops the results that a later epoch has been given.
   void forget_handed_over();
 
@@ -51,6 +58,7 @@ class CallRecord {
 
   UnsentEpoch epoch_;
   bool was_asked_ = false;
+  RealTime next_reminder_ = RealTime::min();
   NumberSet sent_;
   std::map<uint64_t, Sent> unsaved_;
   ResponseRoom room_;

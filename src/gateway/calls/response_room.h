@@ -35,6 +35,10 @@ class ResponseRoom {
   void release(uint64_t call);
   std::vector<uint64_t> occupants() const;
 
+  // How long the guest has taken no results in all, so that no room could be made.
+  Duration time_stuck() const { return time_stuck_; }
+  void add_time_stuck(Duration time) { time_stuck_ += time; }
+
   bool is_full() const { return used_ >= limit_; }
   // Requires is_full(). `task` is called once that is over, or by stop_waiting().
   void when_not_full(Task task) { when_not_full_.push_back(std::move(task)); }
@@ -66,6 +70,7 @@ class ResponseRoom {
 
   size_t limit_ = size_t{kLeastMib} << 20;
   size_t used_ = 0;
+  Duration time_stuck_{};
   std::map<uint64_t, size_t> results_;
   std::map<uint64_t, Unfinished> unfinished_;
   std::array<Step, 3> steps_{{{128 << 10}, {kMaxBody}, {kMaxLargeBody}}};

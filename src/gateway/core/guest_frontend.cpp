@@ -4,6 +4,7 @@
 #include <cctype>
 
 #include "common/base/codec.h"
+#include "common/base/format_rules.h"
 #include "common/base/probe.h"
 #include "common/exchange/problems.h"
 #include "common/model/format3_checked_key.h"
@@ -26,6 +27,8 @@ constexpr Duration kEntryBesideCalls = 1s;
 // A review is not over until the guest has run for this long after its last result, and after this
 // gateway took it: its seats must have offered their open calls again.
 constexpr Duration kQuietAfterReview = 1s;
+// A claim may wait 2 s for its link.
+constexpr Duration kTimeForClaims = 2500ms;
 constexpr size_t kBulkBytes = 64 << 10;
 
 // Whatever the hosts have to do with a refusal, its words are the same.
@@ -39,11 +42,18 @@ constexpr Response kForkInReview =
 constexpr Response kBodyOverFormat =
     TERCET_PROBLEM(413, "Content Too Large", "invalid_request_error",
                    "The body is too long: this guest takes 1 MiB until it is upgraded.");
+constexpr ByteView kMoved = "the guest has moved";
+constexpr ByteView kNoAnswer = "the guest has not answered in time";
 constexpr ByteView kContinuedElsewhere = "it has been restored from the archive, and goes on there";
 
 ByteView tell_client(protocol::Congestion why) {
   using enum protocol::Congestion;
   return why == kBacklog || why == kUnread ? explain(why) : kNotNow;
+}
+
+bool is_planned_move(const Assignment& assignment) {
+  const Takeover& takeover = assignment.takeover;
+  return (takeover.awaits_last_gateway || takeover.is_clean) && !assignment.forced;
 }
 
 // A key that does not name its checked token would be recorded as open to any caller. It comes from
@@ -71,6 +81,9 @@ GuestFrontend::GuestFrontend(const GuestSpec& spec, const Assignment& assignment
                 },
                 request_poll_}),
       rate_limit_(spec.rate_limit),
+      claims_(is_planned_move(assignment) && format_rules::claims_replies(assignment.format)
+                  ? std::optional(loop.now() + kTimeForClaims)
+                  : std::nullopt),
       calls_(
           spec_, options,
           [this] {
@@ -178,8 +191,10 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
   if (sequencer_.deposed() && options_.pass_on) {
     return options_.pass_on(spec_.id, epoch_, input, await, std::move(respond), arrival);
   }
+  if (await == Await::kClaimedReply) [[unlikely]]
+    return take_claim(input.request.body, std::move(respond));
   ++requests_;
-  if (sequencer_.deposed()) return refuse(Verdict::kUnavailable, "the guest has moved");
+  if (sequencer_.deposed()) return refuse(Verdict::kUnavailable, kMoved);
   if (may_lack_its_token(spec_, sent, arrival.token)) return refuse(Verdict::kUnavailable, kNotNow);
   const size_t size = input.request.body.size();
   if (size > max_body(spec_.format)) [[unlikely]] {
@@ -220,6 +235,30 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
   if (!pending_.has_unsealed() || arrival.time < round_down(now, spec_.timing.tick))
     request_poll_();
   pending_.add(input, await, std::move(respond), arrival);
+}
+
+void GuestFrontend::take_claim(ByteView encoded, Respond respond) {
+  const auto claim = decode<ReplyClaim>(encoded);
+  if (!claim || claim->epoch.value + 1 != epoch_.value || !claims_.may_claim(claim->input))
+    return respond({.verdict = Verdict::kUnknown, .reason = kMoved});
+  const RealTime deadline =
+      loop_.now() + std::clamp<Duration>(claim->time_left, 0ns, reply_timeout(loop_.now()));
+  if (auto voted = claims_.add({claim->input, deadline, std::move(respond)}))
+    send_out(std::move(*voted));
+  request_poll_();
+}
+
+// The request is saved, so whatever keeps its claim from the successor leaves its outcome unknown.
+void GuestFrontend::claim_from_successor(ClaimedReplies::Claimant claimant) {
+  const Bytes claim = encode(ReplyClaim{epoch_, claimant.input, claimant.deadline - loop_.now()});
+  options_.pass_on(
+      spec_.id, epoch_, {.request = {.body = claim}}, Await::kClaimedReply,
+      [respond = std::move(claimant.respond)](const Answer& answer) {
+        respond(answer.verdict == Verdict::kReplied || answer.verdict == Verdict::kUnknown
+                    ? answer
+                    : Answer{.verdict = Verdict::kUnknown, .reason = kMoved});
+      },
+      {.token = kNewerToken});
 }
 
 void GuestFrontend::refuse_keys_in_doubt(RealTime now) {
@@ -342,6 +381,15 @@ void GuestFrontend::close(ByteView reason) {
   if (options_.pass_on)
     pending_.give_up_unsealed(std::bind_front(options_.pass_on, spec_.id, epoch_));
   pending_.refuse_unsealed(RealTime::max(), reason);
+  std::vector<ClaimedReplies::Claimant> owed = claims_.take_overdue(RealTime::max());
+  if (move_.has_begun() && options_.pass_on && format_rules::claims_replies(sequencer_.format())) {
+    std::ranges::move(
+        pending_.take_claimants(sequencer_.commit_index(), reply_timeout(loop_.now())),
+        std::back_inserter(owed));
+    for (auto& claimant : std::exchange(owed, {})) claim_from_successor(std::move(claimant));
+  }
+  for (const auto& claimant : owed)
+    claimant.respond({.verdict = Verdict::kUnknown, .reason = reason});
   pending_.abandon_sealed(RealTime::max(), reason);
 }
 
@@ -379,8 +427,9 @@ void GuestFrontend::time_out_requests(RealTime now) {
   pending_.refuse_unsealed(tick - kUnsealedPatience,
                            move_.has_begun() ? "the guest is moving" : kNotNow);
   // By whole ticks, since a batch is sealed late in one that was held.
-  pending_.abandon_sealed(round_up(tick - reply_timeout(now), spec_.timing.tick),
-                          "the guest has not answered in time");
+  pending_.abandon_sealed(round_up(tick - reply_timeout(now), spec_.timing.tick), kNoAnswer);
+  for (const auto& claimant : claims_.take_overdue(tick))
+    claimant.respond({.verdict = Verdict::kUnknown, .reason = kNoAnswer});
 }
 
 void GuestFrontend::tick(RealTime now) {
@@ -393,7 +442,7 @@ void GuestFrontend::tick(RealTime now) {
   }
   sequencer_.on_tick(now);
   egress_->on_tick(now);
-  calls_.place_backlog(now);
+  calls_.place_backlog(now, !calls_.has_results() || (sequencer_.can_seal() && takes_results(now)));
   if (sequencer_.can_seal()) {
     protocol::HeldSpans& spans = sequencer_.held_spans();
     const VirtualTime anchor = sequencer_.clock().anchor(now);
@@ -421,7 +470,7 @@ std::optional<RealTime> GuestFrontend::poll(protocol::Sequencer::Now now) {
   if (saved_ != sequencer_.commit_index()) saved_at_ = now.real;
   saved_ = sequencer_.commit_index();
   calls_.on_saved(saved_);
-  if (sequencer_.deposed()) close("the guest has moved");
+  if (sequencer_.deposed()) close(kMoved);
   if (const auto mark = sequencer_.take_mark(now.real); mark && options_.on_barely_saved) {
     options_.on_barely_saved(spec_.id, *mark);
   }
@@ -453,6 +502,7 @@ std::optional<RealTime> GuestFrontend::next_tick(std::optional<RealTime> for_egr
   if (calls_.has_open() && !sequencer_.deposed()) by(now + kTickBesideCalls);
   if (for_egress) by(*for_egress);
   if (const auto deadline = move_.deadline()) by(*deadline);
+  if (const auto deadline = claims_.next_deadline()) by(*deadline);
   if (const auto sealed = pending_.oldest_sealed()) {
     by(round_down(*sealed, spec_.timing.tick) + reply_timeout(now));
   }
@@ -465,7 +515,7 @@ std::optional<RealTime> GuestFrontend::next_tick(std::optional<RealTime> for_egr
 bool GuestFrontend::awaits(OutputKind kind, uint64_t id) const {
   switch (kind) {
     case OutputKind::kReply:
-      return pending_.awaits_reply(id);
+      return is_of_an_earlier_epoch(id) ? claims_.awaits_reply(id) : pending_.awaits_reply(id);
     case OutputKind::kCall:
       return calls_.awaits(id);
     case OutputKind::kLog:
@@ -494,7 +544,9 @@ void GuestFrontend::on_voted(Output output) {
   switch (output.kind) {
     case OutputKind::kReply:
       notice_halt();
-      if (!pending_.note_reply(output.id)) return;
+      if (is_of_an_earlier_epoch(output.id) ? !claims_.on_voted(output)
+                                            : !pending_.note_reply(output.id))
+        return;
       break;
     case OutputKind::kCall:
       calls_.note_voted(output.id);
@@ -521,6 +573,10 @@ void GuestFrontend::on_voted(Output output) {
     case OutputKind::kPiece:
       return;
   }
+  send_out(std::move(output));
+}
+
+void GuestFrontend::send_out(Output output) {
   archive_.on_voted(output, pending_);
   egress_->take(std::move(output));
 }
@@ -599,8 +655,10 @@ bool GuestFrontend::confirm() {
 }
 
 void GuestFrontend::reply(const Output& output, RealTime leave_at) {
-  const auto asker = pending_.take(output.id);
-  if (!asker) return;
+  const bool is_claimed = is_of_an_earlier_epoch(output.id);
+  const auto asker =
+      is_claimed ? PendingRequests::Waiter{claims_.take(output.id)} : pending_.take(output.id);
+  if (!asker || !asker->respond) return;
   const auto reply = decode<Reply>(output.payload.view());
   if (!reply) {
     usage_.count({Verdict::kUnknown}, asker->clients);
@@ -611,14 +669,14 @@ void GuestFrontend::reply(const Output& output, RealTime leave_at) {
                            .leave_at = leave_at});
   }
   ++replies_;
-  latencies_.add(leave_at - asker->arrived);
+  if (!is_claimed) latencies_.add(leave_at - asker->arrived);
   const Answer answer{.verdict = Verdict::kReplied,
                       .reply = *reply,
                       .leave_at = leave_at,
                       .owner = &output.payload};
   usage_.count(answer, asker->clients);
   usage_.note_clock(output.instructions, leave_at);
-  sequencer_.on_reply(take_work_of(output, asker->arrived));
+  if (!is_claimed) sequencer_.on_reply(take_work_of(output, asker->arrived));
   asker->respond(answer);
 }
 

@@ -86,7 +86,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void send(const Member& to, protocol::Session session,
             const protocol::ToFollower& message) override;
   bool awaits(OutputKind kind, uint64_t id) const override;
-  InputId first_awaited() const override { return pending_.first_awaited(); }
+  InputId first_awaited() const override { return claims_.first_awaited(pending_.first_awaited()); }
   void on_voted(Output output) override;
   void on_adopted(ByteView inputs) override { calls_.note_logged(inputs); }
   protocol::CalendarVote calendar_vote(const Assignment& assignment) const override;
@@ -106,7 +106,13 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   Bytes cut_piece(RealTime tick);
   void seal(RealTime now);
   void watch_for_pauses(std::optional<RealTime> due, RealTime now);
+  bool is_of_an_earlier_epoch(InputId input) const {
+    return batch_of(input) < sequencer_.epoch_start();
+  }
+  void take_claim(ByteView encoded, Respond respond);
+  void claim_from_successor(ClaimedReplies::Claimant claimant);
   void notice_halt();
+  void send_out(Output output);
   void release(const Output& output, RealTime leave_at);
   Hold hold() const { return spec_.archive.value.hold; }
   bool holds_calls() const { return spec_.archive.value.holds_calls(); }
@@ -139,6 +145,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   TokenBucket rate_limit_;
   UsageMeter usage_{loop_};
   PendingRequests pending_{spec_, usage_};
+  ClaimedReplies claims_;
   OutboundCalls calls_;
   CallReview review_;
   std::optional<VirtualTime> quiet_at_;  // In a review: see kQuietAfterReview.

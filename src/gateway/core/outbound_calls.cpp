@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/codec.h"
+#include "common/exchange/cut_response.h"
 
 namespace tercet::gateway {
 namespace {
@@ -38,7 +39,9 @@ CallHandler OutboundCalls::handler_for(uint64_t number, std::optional<VirtualTim
   const auto on_end = [this, alive, record = record_, number,
                        limit = max_body(spec_.format)](const Response& whole) {
     const Response response =
-        whole.body.size() <= limit ? whole : Response{.body = "bad response: The body is too long"};
+        whole.body.size() <= limit
+            ? whole
+            : cut_response(whole.status, "bad response: The body is too long");
     const SharedBytes input(encode(Input(CallResult{number, response})));
     if (!alive.expired())
       add_result({number, input}, response.status == 0 ? record->room().room_of(number) : 0);
@@ -74,10 +77,11 @@ void OutboundCalls::place(uint64_t number, ByteView encoded_call,
   options_.place_call(as_it_was, number, *call, std::move(handler));
 }
 
-void OutboundCalls::place_backlog(RealTime now) {
+void OutboundCalls::place_backlog(RealTime now, bool takes_results) {
   // A freeze of this gateway, or a recovery, uses up no call's timeout.
   const Duration step =
       std::min<Duration>(now - std::exchange(last_tick_, now), 100ms + spec_.timing.tick);
+  if (!takes_results) record_->room().add_time_stuck(step);
   if (backlog_.empty() || !is_current_()) return;
   backlog_clock_ += step;
   for (size_t left = kMaxResultsPerBatch; left > 0 && !backlog_.empty();

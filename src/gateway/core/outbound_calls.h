@@ -47,7 +47,7 @@ class OutboundCalls {
   void place(uint64_t number, ByteView encoded_call, std::optional<VirtualTime> inherited = {});
   // A placed call takes ten times the memory of a small one's bytes. So behind a long queue, calls
   // are kept as bytes until this finds room for them. Call it at each tick.
-  void place_backlog(RealTime now);
+  void place_backlog(RealTime now, bool takes_results = true);
   // Whether any has been voted whose result is not sealed.
   bool has_open() const { return voted_ > sealed_; }
   size_t count_open() const { return voted_ - sealed_; }

@@ -1,6 +1,6 @@
 // Winds a guest down on its old gateway, before a planned move. No new request is sealed. Those
 // that are sealed get some time to be answered, and then the last entries get some time to be
-// saved.
+// saved. For those that are not answered by then, see ClaimedReplies.
 #pragma once
 
 #include <optional>

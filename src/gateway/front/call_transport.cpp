@@ -68,7 +68,8 @@ class HttpTransport final : public CallTransport {
   static constexpr Duration kUnusedClientLife = 10min;
 
   void send(const std::shared_ptr<http::Client>& client, const Request& request, Duration timeout,
-            http::Client::Done done, http::Client::OnLarge on_large, http::Client::Reuse reuse) {
+            http::Client::Done done, http::Client::OnLarge on_large, http::Client::Reuse reuse,
+            http::Client::MoreTime more_time) {
     if (connections_ >= own_connections_ + borrowed_connections_) {
       for (auto& [path, each] : clients_) each.client->close_unused_connections();
     }
@@ -77,7 +78,7 @@ class HttpTransport final : public CallTransport {
       done(response);
       if (--under_way_ == 0) vigil_.reset();
     };
-    client->send(request, timeout, on_end, std::move(on_large), reuse);
+    client->send(request, timeout, on_end, std::move(on_large), reuse, std::move(more_time));
   }
 
   http::Client::Options options_for(const Path& path) {

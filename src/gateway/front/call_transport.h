@@ -30,8 +30,9 @@ class CallTransport {
     TERCET_FIELDS(tenant, is_public_only, client_certificate, authorities)
   };
   // As http::Client::send(). It must not outlive the transport.
-  using Send = std::function<void(const Request&, Duration timeout, http::Client::Done,
-                                  http::Client::OnLarge, http::Client::Reuse)>;
+  using Send =
+      std::function<void(const Request&, Duration timeout, http::Client::Done,
+                         http::Client::OnLarge, http::Client::Reuse, http::Client::MoreTime)>;
 
   explicit CallTransport(Loop& loop) : clock_(loop) {}
   virtual ~CallTransport() = default;

@@ -5,6 +5,7 @@
 #include "common/base/codec.h"
 #include "common/base/hash.h"
 #include "common/base/probe.h"
+#include "common/exchange/cut_response.h"
 #include "common/runtime/lifetime.h"
 #include "gateway/front/call_history.h"
 #include "gateway/front/call_repeats.h"
@@ -30,6 +31,19 @@ constexpr Duration kLeastTime = 250ms;
 
 // A guest's own Host could reach another site behind an allowed address.
 bool is_ours_to_say(const http::Header& header) { return header.is("host"); }
+
+// Host is spelt as in the call's URL, since a guest may have signed it. Firewalls refuse a request
+// that lacks the other two.
+Bytes headers_to_send(const Request& call) {
+  const ByteView origin = net::split_url(call.target).origin;
+  Bytes headers;
+  http::append_header(headers, "Host", origin.substr(origin.rfind('/') + 1));
+  http::append_end_to_end(headers, call.headers, is_ours_to_say);
+  if (!http::find_header(headers, "user-agent"))
+    http::append_header(headers, "User-Agent", "tercet");
+  if (!http::find_header(headers, "accept")) http::append_header(headers, "Accept", "*/*");
+  return headers;
+}
 
 // The guest did not repeat the call, and must not get another response because its gateway did.
 bool tells_of_a_repeat(const http::Header& header) { return header.is("idempotent-replayed"); }
@@ -64,8 +78,7 @@ class OutboundCaller::PlacedCall {
       return after(0ns,
                    [this, why = Bytes(doubt) + target.error().message] { end({.body = why}); });
     }
-    Bytes headers;
-    http::append_end_to_end(headers, call.request.headers, is_ours_to_say);
+    Bytes headers = headers_to_send(call.request);
     add_call_keys(spec, call, headers);
     encoded_ = encode(Request{call.request.method, target->url, headers, call.request.body});
     request_ = decode<Request>(encoded_).value();
@@ -106,6 +119,7 @@ class OutboundCaller::PlacedCall {
     // Results come from a former gateway no faster than they would from their servers.
     if (handler_.record->room().is_full()) {
       last_under_way_ = last_silence_ = clock_.now();
+      keep_former_gateways();
       return after(kFirstPause, [this] { inquire(); });
     }
     inquiry_ = std::make_shared<Inquiry>(
@@ -124,6 +138,13 @@ class OutboundCaller::PlacedCall {
     if (inquiry_->unanswered == 0) return after(0ns, conclude);
     inquiry_timer_ = std::make_unique<http::CallTimer>(caller_.loop_, false, conclude, &clock_);
     inquiry_timer_->set(caller_.loop_.now() + kInquiryPatience);
+  }
+
+  // One that is stopping leaves once nobody asks it. A question with another checksum brings no
+  // result.
+  void keep_former_gateways() {
+    if (!caller_.inquire_ || !handler_.record->is_reminder_due(clock_.now())) return;
+    caller_.inquire_({id_.guest, id_.number, ~id_.checksum}, [](const gateway::CallNews&) {});
   }
 
   void conclude_inquiry() {
@@ -209,11 +230,22 @@ class OutboundCaller::PlacedCall {
     send_(
         request_, time_left(), [this](const auto& response) { take_response(response); },
         [this](size_t bytes, Task read_on) { ask_for_room(bytes, std::move(read_on)); },
-        request_.method == "GET" && sendings_ == 1 ? kAnyConnection : kCautious);
+        request_.method == "GET" && sendings_ == 1 ? kAnyConnection : kCautious,
+        [this] { return take_time_stuck(); });
+  }
+
+  // A response may have lain unread because its guest took no results. That is not its server's
+  // time.
+  Duration take_time_stuck() {
+    if (!stuck_before_) return 0ns;
+    const Duration stuck = handler_.record->room().time_stuck();
+    const Duration since = stuck - *std::exchange(stuck_before_, stuck);
+    return since > 0ns ? std::max(since, kLeastTime) : 0ns;
   }
 
   void ask_for_room(size_t bytes, Task read_on) {
     has_room_ = bytes >= kMaxBody;
+    if (handler_.record && !stuck_before_) stuck_before_ = handler_.record->room().time_stuck();
     handler_.on_large ? handler_.on_large(bytes, std::move(read_on)) : read_on();
   }
 
@@ -225,6 +257,7 @@ class OutboundCaller::PlacedCall {
       // At once the first time, but a server that drops every request must not be flooded.
       return std::exchange(is_repeat_, true) ? repeat_later(0ns) : send_in_turn();
     }
+    if (response->status == 0) return end(*response);
     const RepeatVerdict verdict =
         is_repeat_ ? judge_repeat(request_.method, *response) : RepeatVerdict::kOutcome;
     if (verdict == RepeatVerdict::kOutcome) return take_outcome(*response, has_room_);
@@ -249,7 +282,8 @@ class OutboundCaller::PlacedCall {
     const bool needs_mark = has_own_key_ && response.status >= 400;
     const Bytes headers = headers_of_result(
         response, format_, is_repeat_ && !needs_mark ? tells_of_a_repeat : nullptr);
-    if (headers.size() > kMaxHeaders) return end({.body = "the response's headers are too long"});
+    if (headers.size() > kMaxHeaders)
+      return end(cut_response(response.status, "the response's headers are too long"));
     const Response outcome{response.status, headers, response.body};
     const bool is_coded = !outcome.body.empty() && http::find_header(headers, "content-encoding") &&
                           !http::find_header(request_.headers, "accept-encoding");
@@ -266,8 +300,8 @@ class OutboundCaller::PlacedCall {
     }
     if (body.error() == http::CodingFault::kUnknown) return end(coded);
     if (body.error() == http::CodingFault::kDamaged)
-      return end({.body = "bad response: Its compressed body is damaged"});
-    if (has_room) return end({.body = "bad response: The body is too long"});
+      return end(cut_response(coded.status, "bad response: Its compressed body is damaged"));
+    if (has_room) return end(cut_response(coded.status, "bad response: The body is too long"));
     // A kilobyte may unpack to a mebibyte, so it waits for room as a large response does.
     drop_if_unclaimed();
     ask_for_room(kMaxBody, lifetime_.guard([this, kept = encode(coded)] {
@@ -318,10 +352,11 @@ class OutboundCaller::PlacedCall {
   RealTime began_ = clock_.now();
   RealTime last_under_way_ = began_;  // By a former gateway's word.
   RealTime last_silence_ = began_;
-  unsigned sendings_ = 0;   // In this epoch.
-  bool is_repeat_ = false;  // An earlier sending may have been carried out.
-  bool has_room_ = false;   // For a large response to this sending.
-  uint16_t refusal_ = 0;    // The status that the last repeat got.
+  unsigned sendings_ = 0;                 // In this epoch.
+  bool is_repeat_ = false;                // An earlier sending may have been carried out.
+  bool has_room_ = false;                 // For a large response to this sending.
+  uint16_t refusal_ = 0;                  // The status that the last repeat got.
+  std::optional<Duration> stuck_before_;  // ResponseRoom::time_stuck(), once it has asked for room.
   Duration pause_ = kFirstPause;
   std::shared_ptr<Inquiry> inquiry_;
   std::unique_ptr<Timer> timer_;

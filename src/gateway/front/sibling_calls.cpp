@@ -24,6 +24,7 @@ class SiblingCalls::SiblingCall {
       : owner_(owner),
         guest_(caller.id),
         format_(caller.format),
+        is_caller_restored_(caller.archive.value.restored_as != RestoredAs::kNothing),
         tenant_(caller.tenant),
         callee_(std::move(callee)),
         handler_(std::move(handler)),
@@ -99,9 +100,10 @@ class SiblingCalls::SiblingCall {
       obstacle_ = "this tenant has no guest named " + callee_;
       const RealTime now = owner_.clock_.now();
       if (!missing_since_) missing_since_ = now;
-      // One that any gateway sent the call to may yet be restored, and is then the only witness.
-      if (may_have_arrived_ || now - *missing_since_ < kPatienceForAName ||
-          !cluster.are_all_listed())
+      // One that was sent the call, or was lost together with its caller, may yet be restored. It
+      // is then the only witness.
+      const bool awaits_restore = may_have_arrived_ && (sent_to_ || is_caller_restored_);
+      if (awaits_restore || now - *missing_since_ < kPatienceForAName || !cluster.are_all_listed())
         return send_again(obstacle_);
       return give_up();
     }
@@ -208,6 +210,7 @@ class SiblingCalls::SiblingCall {
   const RunningClock::User clock_user_{owner_.clock_};
   const GuestId guest_;
   const Format format_;
+  const bool is_caller_restored_;
   const std::string tenant_;
   const std::string callee_;
   const gateway::CallHandler handler_;

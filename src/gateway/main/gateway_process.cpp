@@ -263,12 +263,23 @@ class GatewayRole final : public node::NodeRole {
   }
 
  private:
+  // A gateway that stops stays for the replies that it has claimed.
+  Respond counting_claim(Respond respond) {
+    ++open_claims_;
+    return [this, respond = std::move(respond)](const Answer& answer) {
+      --open_claims_;
+      claims_written_by_ = node_.loop().now() + kLastReplies;
+      respond(answer);
+    };
+  }
+
   void answer_last_inquiries(const Task& done) {
     const auto is_over = [this] {
       const RealTime now = node_.loop().now();
-      return !gateway_.may_have_call_news() || !agent_->knows_other_gateways() ||
-             (now - asked_of_calls_at_ > kLastInquiries &&
-              !gateway_.has_unclaimed_calls(now - kSlowTakeover));
+      if (!agent_->knows_other_gateways()) return true;
+      if (open_claims_ > 0 || now < claims_written_by_) return false;
+      return !gateway_.may_have_call_news() || (now - asked_of_calls_at_ > kLastInquiries &&
+                                                !gateway_.has_unclaimed_calls(now - kSlowTakeover));
     };
     wait_for(is_over, node_.loop().now() + front::OutboundCaller::kLongestTimeout + kLastInquiries,
              done);
@@ -370,8 +381,10 @@ class GatewayRole final : public node::NodeRole {
     options.have_clients_been_read = [this](RealTime tick) {
       return clients_->have_been_read(tick);
     };
-    options.pass_on = [this](auto&&... request) {
-      relay_->pass_on(std::forward<decltype(request)>(request)...);
+    options.pass_on = [this](GuestId guest, Epoch ended, const ClientInput& input, Await await,
+                             Respond respond, Arrival arrival) {
+      if (await == Await::kClaimedReply) respond = counting_claim(std::move(respond));
+      relay_->pass_on(guest, ended, input, await, std::move(respond), arrival);
     };
     options.on_report = [this](const GuestReport& report) { agent_->report(report); };
     options.on_unreached = [this](std::vector<HostId> hosts) {
@@ -551,6 +564,8 @@ class GatewayRole final : public node::NodeRole {
   std::unique_ptr<Timer> last_replies_;
   std::unique_ptr<Timer> leaving_timer_;
   RealTime asked_of_calls_at_;
+  size_t open_claims_ = 0;
+  RealTime claims_written_by_;
 };
 
 }  // namespace

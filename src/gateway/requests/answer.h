@@ -10,7 +10,11 @@
 
 namespace tercet::gateway {
 
-enum class Await { kReply, kSaved };
+enum class Await {
+  kReply,
+  kSaved,
+  kClaimedReply,  // The request is no new one, and its body is a ReplyClaim.
+};
 
 enum class Verdict {
   kReplied,      // The voted reply is attached.

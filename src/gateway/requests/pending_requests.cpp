@@ -399,6 +399,23 @@ std::optional<RealTime> PendingRequests::oldest_sealed() const {
   return sealed_.empty() ? std::nullopt : std::optional(sealed_.front().since);
 }
 
+std::vector<ClaimedReplies::Claimant> PendingRequests::take_claimants(Index saved,
+                                                                      Duration timeout) {
+  std::vector<ClaimedReplies::Claimant> taken;
+  for (Batch& batch : sealed_) {
+    for (size_t place = 0; place < batch.clients.size() && batch.id.index <= saved; ++place) {
+      Client& client = batch.clients[place];
+      if (!client.respond || client.await != Await::kReply || client.token == kSiblingToken)
+        continue;
+      taken.push_back({input_id(batch.id.index, place), batch.since + timeout,
+                       std::exchange(client.respond, nullptr)});
+      --batch.waiting;
+    }
+  }
+  has_acknowledged_ |= !taken.empty();
+  return taken;
+}
+
 void PendingRequests::abandon_sealed(RealTime sealed_before, ByteView reason) {
   while (!sealed_.empty() && sealed_.front().since < sealed_before) {
     Batch batch = std::move(sealed_.front());

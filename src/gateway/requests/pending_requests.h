@@ -7,6 +7,7 @@
 
 #include "common/exchange/large_body.h"
 #include "common/model/trace.h"
+#include "gateway/requests/claimed_replies.h"
 #include "gateway/requests/overdue_requests.h"
 #include "gateway/requests/usage_meter.h"
 #include "protocol/sequencer/sequencer.h"
@@ -100,6 +101,9 @@ class PendingRequests {
 
   // When the client that has waited longest was sealed.
   std::optional<RealTime> oldest_sealed() const;
+  // Removes the clients that await a reply to a saved input, but for siblings, which ask again.
+  // Each has `timeout` from its sealing. Followed by abandon_sealed().
+  std::vector<ClaimedReplies::Claimant> take_claimants(Index saved, Duration timeout);
   // Their outcome is unknown: a recovery may yet deliver them.
   void abandon_sealed(RealTime sealed_before, ByteView reason);
 

@@ -1,5 +1,7 @@
 #include "guest/replica/agenda_runner.h"
 
+#include "common/base/format_rules.h"
+#include "common/exchange/cut_response.h"
 #include "guest/process/webhook.h"
 
 namespace tercet::replica {
@@ -47,7 +49,10 @@ void AgendaRunner::step(VirtualTime time, absl::FunctionRef<void(const Call&)> o
 
 void AgendaRunner::record_webhook_result(ByteView id, const Response& response, VirtualTime now) {
   supervisor_.note_interruption();
-  const std::string complaint = work_.outbox.record_result(process(), id, response);
+  const bool is_delivered =
+      is_cut_success(response) && format_rules::judges_webhooks_by_heads(supervisor_.spec().format);
+  const std::string complaint =
+      work_.outbox.record_result(process(), id, is_delivered ? Response{200} : response);
   if (!complaint.empty()) emitter_.tell_tenant(complaint, now);
   fill_.report(now);
 }

@@ -117,9 +117,9 @@ Client::Client(net::EventLoop& loop, Options options)
 Client::~Client() = default;
 
 void Client::send(const Request& request, Duration timeout, Done done, OnLarge on_large,
-                  Reuse reuse) {
+                  Reuse reuse, MoreTime more_time) {
   parts_->pool_for(net::split_url(request.target).origin)
-      .send(request, timeout, std::move(done), std::move(on_large), reuse);
+      .send(request, timeout, std::move(done), std::move(on_large), reuse, std::move(more_time));
 }
 
 void Client::open_ahead(ByteView origin, size_t count) {

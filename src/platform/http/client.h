@@ -46,7 +46,8 @@ class Client {
     bool excuses_waiting = false;
     size_t body = 64 << 20;  // A longer response fails.
     Duration idle = 30s;     // An unused connection is closed after this long.
-    // For servers that are not ours: responses are taken as tidy_head() describes.
+    // For servers that are not ours: responses are taken as tidy_head() describes, and one that
+    // fails after its head is given as a cut_response().
     bool is_lenient = false;
     RunningClock* clock = nullptr;  // If not null, timeouts of HTTP/1.1 run on this.
     // For send() alone. If null, it speaks HTTP/1.1.
@@ -71,6 +72,9 @@ class Client {
   // and then kMaxLargeBody.
   using OnLarge = std::function<void(size_t bytes, Task read_on)>;
   static constexpr size_t kLargeResponse = 16 << 10;
+
+  // Asked when a response that has begun is about to time out: how much longer it may take.
+  using MoreTime = std::function<Duration()>;
 
   // The error if a connection that had served before ended with no byte of the response. Most
   // likely the server closed it just as the request left, but it may also have acted.
@@ -98,11 +102,11 @@ class Client {
   Client(net::EventLoop& loop, Options options);
   ~Client();
 
-  // Copies `request`, whose target is a whole URL, and adds Host and Content-Length to it.
-  // Calls `done` exactly once, within `timeout` unless the options excuse waiting.
-  // `on_large` and `reuse` are not for HTTP/2.
+  // Copies `request`, whose target is a whole URL, and adds Content-Length to it, and Host unless
+  // that is its first header. Calls `done` exactly once, within `timeout` unless the options excuse
+  // waiting. The last three are not for HTTP/2.
   void send(const Request& request, Duration timeout, Done done, OnLarge on_large = {},
-            Reuse reuse = Reuse::kAnyConnection);
+            Reuse reuse = Reuse::kAnyConnection, MoreTime more_time = {});
 
   // The next `count` requests to this origin each open a connection, even if another is free.
   // HTTP/2 ignores it.

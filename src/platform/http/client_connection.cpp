@@ -13,8 +13,9 @@ constexpr size_t kHeadLimit = 64 << 10;
 
 void append_request_head(Bytes& out, const Request& request) {
   const auto [origin, target] = net::split_url(request.target);
-  append_all(out, request.method, target.starts_with('/') ? " " : " /", target,
-             " HTTP/1.1\r\nHost: ", origin.substr(origin.rfind('/') + 1), "\r\n");
+  append_all(out, request.method, target.starts_with('/') ? " " : " /", target, " HTTP/1.1\r\n");
+  if (!request.headers.starts_with("Host: "))
+    append_header(out, "Host", origin.substr(origin.rfind('/') + 1));
   if (!request.body.empty() || (request.method != "GET" && request.method != "HEAD")) {
     append_header(out, "Content-Length", Digits(request.body.size()));
   }

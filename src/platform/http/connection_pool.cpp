@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "common/exchange/cut_response.h"
 #include "common/exchange/large_body.h"
 #include "platform/http/client_connection.h"
 #include "platform/http/headers.h"
@@ -42,9 +43,11 @@ struct ConnectionPool::Call {
   Client::OnLarge on_large;
   RealTime asked_at;
   Client::Reuse reuse;
+  Client::MoreTime more_time;
   std::unique_ptr<CallTimer> deadline;   // Null while it waits, if that is excused.
   Bytes request;                         // While it waits.
   Connection* connection = nullptr;      // Once it is sent.
+  uint16_t status = 0;                   // Once its response's head has come.
   size_t room = Client::kLargeResponse;  // Beyond this, `on_large` is called.
 };
 
@@ -118,6 +121,10 @@ class ConnectionPool::Connection final : public ClientConnection {
     limit_each_read(has_no_room ? Client::kLargeResponse + kOvershoot : SIZE_MAX);
   }
 
+  void on_head() override {
+    if (!calls_.empty()) calls_.front().status = parser().status();
+  }
+
   void on_part() override {
     if (calls_.empty()) return on_failure("a response came unasked");
     Call& call = calls_.front();
@@ -184,7 +191,7 @@ class ConnectionPool::Connection final : public ClientConnection {
 
   void on_failure(ByteView reason) override {
     const bool was_kept = has_served_ && parser().keeps_alive() && parser().is_between_messages();
-    const Result<Response> failure = fail("{}", was_kept ? Client::kClosedOnReuse : reason);
+    const Bytes why(was_kept ? Client::kClosedOnReuse : reason);
     // A close right after the response says nothing of the server's limit.
     if (const Duration idle = pool_.loop_.now() - idle_since;
         was_kept && calls_.empty() && idle > 2 * kToSettle)
@@ -196,7 +203,7 @@ class ConnectionPool::Connection final : public ClientConnection {
 
     const auto alive = pool.lifetime_.observe();
     for (const Call& call : lost) {
-      if (call.done && !alive.expired()) call.done(failure);
+      if (call.done && !alive.expired()) call.done(pool.failure_of(call, why));
     }
   }
 
@@ -223,7 +230,8 @@ ConnectionPool::ConnectionPool(Loop& loop, const Client::Options& options, Dial 
 ConnectionPool::~ConnectionPool() = default;
 
 void ConnectionPool::send(const Request& request, Duration timeout, Client::Done done,
-                          Client::OnLarge on_large, Client::Reuse reuse) {
+                          Client::OnLarge on_large, Client::Reuse reuse,
+                          Client::MoreTime more_time) {
   Connection* connection = waiting_.empty() ? find_connection(reuse) : nullptr;
   if (!connection && waiting_.size() >= options_.waiting) {
     return loop_.defer(lifetime_.guard([done = std::move(done)] {
@@ -231,9 +239,9 @@ void ConnectionPool::send(const Request& request, Duration timeout, Client::Done
     }));
   }
 
-  const auto call =
-      waiting_.insert(waiting_.end(), {std::move(done), request.method == "HEAD", timeout,
-                                       std::move(on_large), loop_.now(), reuse});
+  const auto call = waiting_.insert(
+      waiting_.end(), {std::move(done), request.method == "HEAD", timeout, std::move(on_large),
+                       loop_.now(), reuse, std::move(more_time)});
   if (connection || !options_.excuses_waiting) {
     start_timeout(call);
   } else if (waiting_.size() == 1 || timeout < shortest_timeout_) {
@@ -339,15 +347,24 @@ void ConnectionPool::time_out_waiting() {
   if (!alive.expired()) waiting_timer_.set(now);
 }
 
+Result<Response> ConnectionPool::failure_of(const Call& call, ByteView why) const {
+  if (options_.is_lenient && call.status != 0) return cut_response(call.status, why);
+  return fail("{}", why);
+}
+
 void ConnectionPool::time_out(Calls::iterator call) {
+  if (const Duration more = call->status != 0 && call->more_time ? call->more_time() : 0ns;
+      more > 0ns)
+    return call->deadline->set(loop_.now() + more);
   const Client::Done done = std::exchange(call->done, nullptr);
+  const Result<Response> failure = failure_of(*call, "no response in time");
   if (call->connection) {
     call->connection->note_timeout();
     serve_waiting();
   } else {
     waiting_.erase(call);
   }
-  done(fail("no response in time"));
+  done(failure);
 }
 
 }  // namespace tercet::http

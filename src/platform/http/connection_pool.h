@@ -19,7 +19,7 @@ class OriginPool {
 
   virtual ~OriginPool() = default;
   virtual void send(const Request& request, Duration timeout, Client::Done done,
-                    Client::OnLarge on_large, Client::Reuse reuse) = 0;
+                    Client::OnLarge on_large, Client::Reuse reuse, Client::MoreTime more_time) = 0;
   virtual void open_ahead(size_t /*count*/) {}
   // Closes the connections that have been unused for too long. True if nothing is left.
   virtual bool tidy(RealTime now) = 0;
@@ -38,7 +38,7 @@ class ConnectionPool final : public OriginPool {
   ~ConnectionPool() override;
 
   void send(const Request& request, Duration timeout, Client::Done done, Client::OnLarge on_large,
-            Client::Reuse reuse) override;
+            Client::Reuse reuse, Client::MoreTime more_time) override;
   void open_ahead(size_t count) override { to_open_ = count; }
   bool tidy(RealTime now) override;
 
@@ -54,6 +54,7 @@ class ConnectionPool final : public OriginPool {
   void learn_idle_limit(Duration closed_after);
   void serve_waiting();
   void start_timeout(Calls::iterator call);
+  Result<Response> failure_of(const Call& call, ByteView why) const;
   void time_out(Calls::iterator call);
   void time_out_waiting();
 

@@ -243,6 +243,14 @@ size_t Http2Connection::unsent_bytes() const {
   return reply_bytes_ + session_.buffered() + stream_->backlog();
 }
 
+// A reply takes memory until its end, but what has left of it holds up no request.
+bool Http2Connection::has_room() const {
+  if (unsent_bytes() < kMaxUnsent) return true;
+  size_t unsent = unsent_bytes() - reply_bytes_;
+  for (const auto& [stream, exchange] : exchanges_) unsent += exchange.unsent.size();
+  return unsent < kMaxUnsent;
+}
+
 // Replies.
 
 Bytes Http2Connection::take_body(uint64_t number) {

@@ -95,7 +95,7 @@ class Http2Connection final : public Connection,
   Responder await_answer(StreamId stream, Exchange& exchange);
   void refuse(StreamId stream, Exchange& exchange, Parser::Fault fault, ByteView headers = {});
   size_t unsent_bytes() const;
-  bool has_room() const { return unsent_bytes() < kMaxUnsent; }
+  bool has_room() const;
 
   void settle_soon();
   void settle();

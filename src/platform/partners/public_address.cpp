@@ -8,11 +8,14 @@
 #include <span>
 
 #include "common/base/check.h"
+#include "common/base/clock.h"
 
 namespace tercet::net {
 namespace {
 
 constexpr size_t kMostWaitersOfATenant = 1 << 14;
+constexpr size_t kMostAnswersOfATenant = 1024;
+constexpr Duration kAnswerLife = 10min;
 
 // The first bits of an address.
 struct AddressBlock {
@@ -83,12 +86,19 @@ void PublicResolver::resolve(const std::string& tenant, const HostPort& where,
                              Resolver::Done done) {
   if (const Endpoints numbers = resolve_numbers(where)) return done(only_public(where, numbers));
   TenantLookUps& own = tenants_[tenant];
+  const auto& answers = last_answers_[tenant];
+  const auto last = answers.find(where.address());
+  if ((own.under_way == kMostOfATenant || under_way_ == kMostAtOnce) && last != answers.end() &&
+      real_now() - last->second.when < kAnswerLife) {
+    if (own.waiters.try_emplace(where.address()).second) own.unasked.push_front(where);
+    return done(Endpoints(last->second.endpoints));
+  }
   if (own.waiter_count == kMostWaitersOfATenant)
     return done(fail("too many of this tenant's calls are waiting for a name server"));
   ++own.waiter_count;
-  std::vector<Resolver::Done>& waiters = own.waiters[where.address()];
-  if (waiters.empty()) own.unasked.push_back(where);
-  waiters.push_back(std::move(done));
+  const auto [waiters, is_new] = own.waiters.try_emplace(where.address());
+  if (is_new) own.unasked.push_back(where);
+  waiters->second.push_back(std::move(done));
   ask_next();
 }
 
@@ -122,6 +132,12 @@ void PublicResolver::on_answer(const std::string& tenant, const HostPort& where,
   if (own.waiters.empty()) tenants_.erase(tenant);
   ask_next();
   const Endpoints allowed = only_public(where, found);
+  auto& answers = last_answers_[tenant];
+  answers.erase(where.address());
+  if (allowed && answers.size() == kMostAnswersOfATenant)
+    answers.erase(
+        std::ranges::min_element(answers, {}, [](const auto& each) { return each.second.when; }));
+  if (allowed) answers[where.address()] = {allowed, real_now()};
   for (const Resolver::Done& waiter : answered.mapped()) waiter(allowed);
 }
 

@@ -18,6 +18,7 @@ bool is_public(const Endpoint& endpoint);
 
 // Resolves names that tenants choose, and gives only their public addresses. A look-up takes one of
 // the process's few threads for as long as a name server likes, so tenants take turns at some.
+// A name that has lately had an answer does not wait for its turn: it gets that answer again.
 class PublicResolver {
  public:
   static constexpr size_t kMostAtOnce = 12;
@@ -37,11 +38,17 @@ class PublicResolver {
     uint64_t last_turn = 0;
   };
 
+  struct LastAnswer {
+    Endpoints endpoints;
+    RealTime when;
+  };
+
   void ask_next();
   void on_answer(const std::string& tenant, const HostPort& where, const Endpoints& found);
 
   const Resolve look_up_;
   std::map<std::string, TenantLookUps> tenants_;
+  std::map<std::string, std::map<Address, LastAnswer>> last_answers_;  // By tenant.
   size_t under_way_ = 0;
   uint64_t turns_ = 0;
   Lifetime lifetime_;

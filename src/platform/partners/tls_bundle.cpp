@@ -194,8 +194,9 @@ Result<TlsBundle> TlsBundle::as_client_certificate() const {
   std::vector<Certificate> left;
   for (const Bytes& der : certificates) left.push_back(certificate_from(der));
   // A file may have a renewed certificate beside the old one.
-  std::ranges::stable_sort(left, std::greater(),
-                           [](const Certificate& each) { return expiry_of(each.get()); });
+  std::ranges::stable_sort(left, std::greater(), [](const Certificate& each) {
+    return std::pair(is_valid_now(each.get()), expiry_of(each.get()));
+  });
 
   TlsBundle chain{.key = key};
   auto next = std::ranges::find_if(left, [&](const Certificate& each) {
@@ -248,6 +249,11 @@ Result<std::shared_ptr<Tls>> tls_for_partner(const TlsBundle& client, const TlsB
   }
   if (is_usable && !client.key.empty())
     is_usable = SSL_CTX_use_PrivateKey(context, key_from(client.key).get()) == 1;
+  // Some servers ask for the certificate only once they have seen the path.
+  if (!client.key.empty()) {
+    SSL_CTX_clear_options(context, SSL_OP_NO_RENEGOTIATION);
+    SSL_CTX_set_post_handshake_auth(context, 1);
+  }
   if (!is_usable) return fail("TLS cannot use it: {}", take_openssl_error());
   return tls;
 }

@@ -89,9 +89,18 @@ struct TlsSession {
     return SSL_get_error(ssl.get(), operation(ssl.get(), arguments...));
   }
 
+  // A server may ask for a certificate at any time. Signing for it is left to a step.
+  void sign_only_in_steps() {
+    SSL_set_cert_cb(
+        ssl.get(),
+        [](SSL*, void* self) { return static_cast<TlsSession*>(self)->is_in_step ? 1 : -1; }, this);
+  }
+
   void step_handshake() {
     ciphertext.in = unread;
+    is_in_step = true;
     const int status = perform(SSL_do_handshake);
+    is_in_step = false;
     failure = status == SSL_ERROR_NONE ? "" : describe(status);
     if (status == SSL_ERROR_ZERO_RETURN) failure = kClosedInHandshake;
     unread = Bytes(std::exchange(ciphertext.in, {}));
@@ -113,6 +122,7 @@ struct TlsSession {
   TrafficSecrets secrets{ssl.get()};
   Bytes unread;
   std::string failure;
+  bool is_in_step = false;
 };
 
 class TlsStream final : public Stream, private Stream::Reader {
@@ -141,6 +151,7 @@ class TlsStream final : public Stream, private Stream::Reader {
       if (SSL_set_tlsext_host_name(session, host.c_str()) != 1) ERR_clear_error();
     }
     SSL_set_connect_state(session);
+    session_->sign_only_in_steps();
     // A hello costs a new key, and a dead node is dialled many times a second.
     if (!below_->is_connecting()) step_handshake();
   }
@@ -153,6 +164,7 @@ class TlsStream final : public Stream, private Stream::Reader {
       early_.append(head).append(body);
       return;
     }
+    may_shake_again_ = true;
     if (records_) return send_records([&](Bytes& out) { records_->seal(head, body, out); });
     if (session_->ciphertext.out.empty()) outgoing.lend(session_->ciphertext.out);
     // A short head shares a record with the start of the body.
@@ -262,12 +274,15 @@ class TlsStream final : public Stream, private Stream::Reader {
     if (records_) return deliver(records_->open(bytes, incoming));
     session_->ciphertext.in = bytes;
     const auto [plaintext, status, stopped_short] = decrypt();
+    const bool is_asked = status == SSL_ERROR_WANT_X509_LOOKUP ||
+                          (status == SSL_ERROR_WANT_READ && SSL_renegotiate_pending(ssl()));
+    if (is_asked && std::exchange(may_shake_again_, false)) return shake_again(plaintext);
     std::string failure = session_->describe(status);
     session_->ciphertext.in = {};
     if (!plaintext.empty() && backlog() == 0) own_words_ = 0;
     own_words_ += session_->ciphertext.out.size();
     bytes_without_data_ = plaintext.empty() ? bytes_without_data_ + bytes.size() : 0;
-    if (own_words_ > kMostOwnWords || bytes_without_data_ > kMostBytesWithoutData) {
+    if (is_asked || own_words_ > kMostOwnWords || bytes_without_data_ > kMostBytesWithoutData) {
       session_->ciphertext.out = Bytes();
       failure = "TLS: the peer keeps talking to TLS itself";
     }
@@ -276,6 +291,16 @@ class TlsStream final : public Stream, private Stream::Reader {
     deliver({plaintext, status == SSL_ERROR_ZERO_RETURN, failure});
     if (alive.expired() || failed_ || bytes.empty()) return;
     hold(SSL_in_init(ssl()) ? kHandshakeBytes : stopped_short ? kRecordSize : 0);
+  }
+
+  // The server renegotiates, or wants a certificate after TLS 1.3's handshake.
+  void shake_again(ByteView plaintext) {
+    established_ = false;
+    heard_in_handshake_ = 0;
+    session_->unread = std::exchange(session_->ciphertext.in, {});
+    send_ciphertext();
+    step_handshake();
+    if (!plaintext.empty()) reader_->on_bytes(plaintext);
   }
 
   void take_handshake(ByteView bytes) {
@@ -414,6 +439,7 @@ class TlsStream final : public Stream, private Stream::Reader {
   size_t held_ = 0;
   size_t own_words_ = 0;  // Since the peer last sent data and had taken all that it was sent.
   size_t bytes_without_data_ = 0;
+  bool may_shake_again_ = false;  // Once after each write.
   bool has_stepped_ = false;
   bool stepping_ = false;
   bool begun_ = false;  // The peer has been answered, which is most of the work.

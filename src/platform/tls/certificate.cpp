@@ -26,6 +26,11 @@ WallTime expiry_of(const X509* certificate) {
   return WallTime(std::min<std::chrono::seconds>(::timegm(&parts) * 1s, 24h * 365 * 250));
 }
 
+bool is_valid_now(const X509* certificate) {
+  return X509_cmp_timeframe(nullptr, X509_get0_notBefore(certificate),
+                            X509_get0_notAfter(certificate)) == 0;
+}
+
 std::string fingerprint_of(const X509* certificate) {
   Bytes digest(EVP_MAX_MD_SIZE, '\0');
   unsigned size = 0;

@@ -20,6 +20,8 @@ using Certificate = Owned<X509, X509_free>;
 Result<std::vector<Certificate>> read_certificates(const std::filesystem::path& file);
 
 WallTime expiry_of(const X509* certificate);
+// By this machine's calendar.
+bool is_valid_now(const X509* certificate);
 // Its SHA-256, in hex.
 std::string fingerprint_of(const X509* certificate);
 std::string print_name(const X509_NAME* name);

@@ -56,6 +56,7 @@ struct SiteCertificates::Shelf {
     std::vector<std::string> names;
     WallTime expiry = WallTime::max();
     std::optional<Error> fault;
+    bool is_valid = false;
   };
 
   // Blocks. Only files that have changed since `before` are read.
@@ -96,12 +97,15 @@ struct SiteCertificates::Shelf {
     return item = {item.stamp, *tls, names_in(certificate), expiry_of(certificate)};
   }
 
-  // Of two with one name, the one that lasts longer has it.
+  // Of two with one name, one that is valid now has it, or else the one that lasts longer.
   void index() {
-    for (const auto& [path, item] : items) {
+    for (auto& [path, item] : items) {
+      item.is_valid = item.tls && is_valid_now(SSL_CTX_get0_certificate(item.tls->context()));
       for (const std::string& name : item.names) {
         const Item*& holder = by_name[name];
-        if (!holder || holder->expiry < item.expiry) holder = &item;
+        if (!holder ||
+            std::pair(holder->is_valid, holder->expiry) < std::pair(item.is_valid, item.expiry))
+          holder = &item;
       }
     }
   }
@@ -109,9 +113,15 @@ struct SiteCertificates::Shelf {
   std::shared_ptr<Tls> choose(ByteView asked) const {
     std::string name(asked);
     absl::AsciiStrToLower(&name);
-    auto found = by_name.find(name);
-    if (found == by_name.end()) found = by_name.find(name.replace(0, name.find('.'), "*"));
-    return found == by_name.end() ? usual : found->second->tls;
+    const Item* exact = holder_of(name);
+    const Item* wildcard = holder_of(name.replace(0, name.find('.'), "*"));
+    if (wildcard && (!exact || (wildcard->is_valid && !exact->is_valid))) return wildcard->tls;
+    return exact ? exact->tls : usual;
+  }
+
+  const Item* holder_of(const std::string& name) const {
+    const auto found = by_name.find(name);
+    return found == by_name.end() ? nullptr : found->second;
   }
 
   std::map<fs::path, Item> items;

@@ -92,7 +92,9 @@ class MachineRunner {
         unwanted.push_back(run.process);
         return true;
       });
-      TERCET_TRY(launch::stop_processes(std::move(unwanted)));
+      TERCET_TRY(launch::stop_processes(std::move(unwanted), role, [&] {
+        if (!wanted.empty()) start_missing();
+      }));
     }
     for (const auto& [id, setup] : wanted) nodes_[id].run.setup = setup;
     return {};

@@ -79,14 +79,18 @@ void DetachedProcess::signal(int number) const {
   if (state() != State::kGone) ::kill(static_cast<pid_t>(pid), number);
 }
 
-Result<> stop_processes(std::vector<DetachedProcess> left) {
+Result<> stop_processes(std::vector<DetachedProcess> left, std::string_view role,
+                        const std::function<void()>& meanwhile) {
   for (const int signal : {SIGTERM, SIGKILL}) {
     for (const DetachedProcess& process : left) {
       process.signal(signal);
       process.signal(SIGCONT);
     }
-    for (const RealTime deadline = real_now() + 10s; !left.empty() && real_now() < deadline;) {
+    // A gateway stays a minute for its open calls, and a little before and after.
+    const Duration patience = role == "gateway" && signal == SIGTERM ? 80s : 10s;
+    for (const RealTime deadline = real_now() + patience; !left.empty() && real_now() < deadline;) {
       std::this_thread::sleep_for(25ms);
+      if (meanwhile) meanwhile();
       std::erase_if(left, [](const DetachedProcess& process) {
         return process.state() == DetachedProcess::State::kGone;
       });

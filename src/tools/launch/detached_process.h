@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -32,6 +33,8 @@ struct DetachedProcess {
 };
 
 // Asks them all to end, and kills any that has not after 10 s.
-Result<> stop_processes(std::vector<DetachedProcess> left);
+// `meanwhile` is called often during the wait.
+Result<> stop_processes(std::vector<DetachedProcess> left, std::string_view role,
+                        const std::function<void()>& meanwhile = nullptr);
 
 }  // namespace tercet::launch

@@ -264,7 +264,7 @@ Result<size_t> LocalCluster::stop(const std::vector<Member>& members) {
       if (member.place.role == role && !is_gone(member.process)) left.push_back(member.process);
     }
     stopped += left.size();
-    TERCET_TRY(stop_processes(std::move(left)));
+    TERCET_TRY(stop_processes(std::move(left), role));
   }
   return stopped;
 }

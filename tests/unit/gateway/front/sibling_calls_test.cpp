@@ -26,8 +26,7 @@ class SiblingCallsTest : public testing::Test {
   ~SiblingCallsTest() override { process.loop.stop(); }
 
   void place(Duration timeout = 10s) {
-    calls.place({.name = "shop", .tenant = "ann"}, "books",
-                {timeout, {"POST", "http://books.tercet"}, stamped({1, 2}, 1234)},
+    calls.place(shop, "books", {timeout, {"POST", "http://books.tercet"}, stamped({1, 2}, 1234)},
                 {[this](const Response& response) {
                    result = {response.status, Bytes(response.headers), Bytes(response.body)};
                  },
@@ -50,6 +49,7 @@ class SiblingCallsTest : public testing::Test {
   RunningClock clock{process.loop};
   CallTurns turns{process.loop, 900, [] { return true; }};
   SiblingCalls calls{process.loop, clock, turns};
+  GuestSpec shop{.name = "shop", .tenant = "ann"};
   GuestSpec callee{.tenant = "ann"};
   std::vector<Bytes> keys;
   gateway::Respond respond_to_last;
@@ -133,6 +133,7 @@ TEST(CallTarget, IsPrivateOrASiblingOnlyIfARuleNamesIt) {
 }
 
 TEST_F(SiblingCallsTest, AnInheritedCallAwaitsItsCalleesRestore) {
+  shop.archive.value.restored_as = RestoredAs::kContinuation;
   inherited.emplace();
   is_listed = false;
   place();

@@ -330,6 +330,15 @@ TEST_F(Http2Test, AClientThatTakesNoRepliesHasNoMoreRequestsHandled) {
   await_frame(peer, Frame::kHeaders, 3);
 }
 
+TEST_F(Http2Test, WhatHasLeftOfAReplyHoldsUpNoRequest) {
+  constexpr uint32_t kWindow = 900 << 10;
+  serve();
+  const Frame widen{Frame::kWindowUpdate, 0, 0, Frame::number(kWindow)};
+  const RawPeer& peer = raw(widen.print() + get(1, "/big") + get(3, "/now"),
+                            Frame::number(4, 2) + Frame::number(kWindow));
+  await_frame(peer, Frame::kHeaders, 3);
+}
+
 // Its resets end the streams, but nghttp2 keeps each head until its turn to be sent.
 TEST_F(Http2Test, RepliesHeadsDoNotPileUpForAClientThatResetsAndNeverReads) {
   serve();

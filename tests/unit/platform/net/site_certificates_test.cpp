@@ -1,10 +1,13 @@
 #include "platform/tls/site_certificates.h"
 
+#include <openssl/pem.h>
+
 #include <deque>
 #include <fstream>
 
 #include "platform/net/acceptor.h"
 #include "platform/streams/tls_stream.h"
+#include "platform/tls/certificate.h"
 #include "platform/tls/credentials.h"
 #include "support/loop_test.h"
 #include "support/temporary_folder.h"
@@ -70,6 +73,21 @@ TEST_F(SiteCertificatesTest, AClientGetsTheOneForTheNameThatItAsks) {
 
   fs::remove(shown / "ann.crt");
   EXPECT_TRUE(comes_to_be(false, "ann.test"));
+}
+
+TEST_F(SiteCertificatesTest, OneThatIsNotYetValidDisplacesNone) {
+  const TlsFiles early = issue({"usual.test", "shop.ann.test"});
+  const Certificate certificate = std::move(read_certificates(early.certificate).value()[0]);
+  X509_gmtime_adj(X509_getm_notBefore(certificate.get()), 24h / 1s);
+  X509_gmtime_adj(X509_getm_notAfter(certificate.get()), 24h * 365 * 30 / 1s);
+  i2d_re_X509_tbs(certificate.get(), nullptr);
+  PEM_write_bio_X509(Owned<BIO, BIO_free_all>(BIO_new_file(early.certificate.c_str(), "w")).get(),
+                     certificate.get());
+  install("shown/early", early);
+  install("shown/ann", issue({"*.ann.test"}));
+  EXPECT_TRUE(comes_to_be(true, "other.ann.test"));
+  EXPECT_TRUE(is_certified("usual.test"));
+  EXPECT_TRUE(is_certified("shop.ann.test"));
 }
 
 TEST_F(SiteCertificatesTest, OneThatIsHalfReplacedLeavesTheOldOneInForce) {

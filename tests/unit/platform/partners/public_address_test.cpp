@@ -120,5 +120,18 @@ TEST(OriginPattern, CoversOnlyWhatItsStarsStandFor) {
     EXPECT_FALSE(OriginPattern::parse(bad)) << bad;
 }
 
+TEST(PublicResolver, ANameThatHasAnsweredDoesNotWaitBehindSilentOnes) {
+  PublicResolver resolver([](const HostPort& where, const Resolver::Done& done) {
+    if (where.host == "bank.test") done(resolve_numbers({"11.0.0.1", 80}));
+  });
+  size_t answers = 0;
+  const auto count = [&](const Endpoints& found) { answers += found.has_value(); };
+  resolver.resolve("ann", {"bank.test", 80}, count);
+  for (int each = 0; each < 12; ++each)
+    resolver.resolve("ann", {fmt::format("{}.test", each), 80}, count);
+  resolver.resolve("ann", {"bank.test", 80}, count);
+  EXPECT_EQ(answers, 2u);
+}
+
 }  // namespace
 }  // namespace tercet::net

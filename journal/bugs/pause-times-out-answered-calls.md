@@ -1,0 +1,15 @@
+# A pause timed out calls that were answered
+
+Script: `pause-times-out-answered-calls`
+
+Found by: a model's outside check of the core.
+
+**How it showed.** Two hosts froze, and 26 of 100 charges with long answers ended as timeouts.
+
+**Cause.** No result was sealed, so the room stayed full, and responses lay unread while their timeouts ran.
+
+**Mend.** Once a response has asked for room, the time in which its guest takes no results is added to its timeout.
+
+**Test.** `PlannedSteps.a_pause_does_not_time_out_responses_that_wait_for_room`
+
+**Cost.** A server that stalls in such a pause is given up that much later.

@@ -1,0 +1,123 @@
+"""Moves, restarts and pauses while a bank is slow. None changes an answer."""
+
+import concurrent.futures
+import signal
+import time
+
+from harness import Outside, request, wait_until
+from inventories import Fleet
+from marks import quiet
+from shops import ShopTest
+
+
+class LongAnswers(Outside.Handler):
+    def do_POST(self):
+        self.server.note(self.path, None, self.rfile.read(int(self.headers["Content-Length"])))
+        self.server.answering.wait()
+        self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % self.server.size + bytes(self.server.size))
+
+
+class PlannedSteps(ShopTest):
+    def order_during(self, step, *flags, via=("g1", "g2"), count=10):
+        """The statuses of orders with no key, which the bank answers only after the step."""
+        self.open_shop("shop", "--gateway=g1", "--reply-timeout=120s", *flags, bank_honours_keys=False)
+        urls = [self.cluster.nodes[gateway]["url"] + "/g/shop" for gateway in via]
+        for url in urls:
+            wait_until("each gateway serves", lambda: request("GET", url + "/approved").status == 200)
+        self.bank.held.update(range(1, count + 1))
+        with concurrent.futures.ThreadPoolExecutor(count) as pool:
+            orders = [pool.submit(request, "POST", urls[card % len(urls)] + "/charge", {"card": card, "amount": 5})
+                      for card in self.bank.held]
+            wait_until("the bank has them all", lambda: len(self.bank.arrivals) == count)
+            step()
+            self.bank.answering.set()
+        self.assertEqual(len(self.bank.arrivals), count)
+        return [order.result().status for order in orders]
+
+    def move(self, gateway):
+        self.cluster.run("move", "shop", gateway)
+        self.cluster.insist("shop", "GET", "/approved")
+
+    @quiet
+    def test_open_requests_get_their_replies_after_two_moves(self):
+        self.start(hosts=3, gateways=3)
+        self.assertEqual(self.order_during(lambda: (self.move("g2"), self.move("g3"))), [200] * 10)
+
+    @quiet
+    def test_a_gateway_that_stops_stays_for_its_clients_replies(self):
+        cluster = self.start(hosts=3, gateways=2)
+
+        def stop():
+            cluster.send(signal.SIGTERM, "g1")
+            wait_until("the guest has moved", lambda: cluster.guest("shop")["gateway"] == "g2")
+            time.sleep(3)
+
+        self.assertEqual(self.order_during(stop), [200] * 10)
+        cluster.await_exit("g1")
+
+    @quiet
+    def test_a_gateway_that_stops_stays_while_its_successor_has_no_room_for_results(self):
+        cluster = self.start(hosts=3, gateways=2)
+        self.bank.RequestHandlerClass, self.bank.size = LongAnswers, 15_000_000
+
+        def stop():
+            cluster.send(signal.SIGTERM, "g1")
+            wait_until("the guest has moved", lambda: cluster.guest("shop")["gateway"] == "g2")
+
+        self.bill_during(stop, "g1", "--bandwidth-mib=4", count=6)
+        cluster.await_exit("g1")
+
+    @quiet
+    def test_a_pause_does_not_time_out_responses_that_wait_for_room(self):
+        cluster = self.start(hosts=3)
+        self.bank.RequestHandlerClass, self.bank.size = LongAnswers, 500_000
+
+        def pause():
+            cluster.send(signal.SIGSTOP, "h1", "h2")
+            self.bank.answering.set()
+            time.sleep(11)
+            cluster.send(signal.SIGCONT, "h1", "h2")
+
+        self.assertEqual(self.order_during(pause, "--env=TIMEOUT_MS=10000", via=["g1"], count=100), [200] * 100)
+
+    def bill_during(self, step, gateway, *flags, count=1):
+        self.cluster.deploy("shop", "biller", f"--env=BANK={self.bank.origin}/", "--allow-call", self.bank.origin,
+                            "--gateway", gateway, *flags)
+        self.bank.held.add(1)
+        self.cluster.insist("shop", "POST", "/bill", str(count))
+        wait_until("the bank has them", lambda: len(self.bank.arrivals) == count)
+        step()
+        self.bank.answering.set()
+
+        def results():
+            counts = [int(each) for each in self.cluster.insist("shop", "GET", "/").body.split()[:2]]
+            return sum(counts) == count and counts
+
+        self.assertEqual(wait_until("the calls have ended", results), [count, 0])
+
+    def test_a_call_survives_a_second_move_to_a_gateway_that_missed_the_first(self):
+        cluster = self.start(hosts=3, gateways=3)
+        cluster.kill("g3")
+
+        def move_twice():
+            self.move("g2")
+            cluster.up()
+            self.move("g3")
+            time.sleep(1)
+
+        self.bill_during(move_twice, "g1")
+
+    def test_a_machine_lets_its_gateway_await_a_slow_call(self):
+        self.cluster = fleet = Fleet(3)
+        self.addCleanup(self.close, fleet)
+        fleet.write()
+        fleet.start("m1", "m2", "m3")
+        fleet.await_nodes()
+
+        def remove_gateway():
+            fleet.roles[2]["gateways"] = 0
+            fleet.write()
+            fleet.runners["m2"].send_signal(signal.SIGHUP)
+            time.sleep(13)
+
+        self.bill_during(remove_gateway, "m2-g1")
