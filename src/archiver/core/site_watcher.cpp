@@ -1,5 +1,6 @@
 #include "archiver/core/site_watcher.h"
 
+#include "archiver/store/sealed_file.h"
 #include "cluster/membership/module_fetcher.h"
 #include "cluster/membership/uplink.h"
 #include "cluster/records/keys.h"
@@ -12,6 +13,16 @@ namespace {
 namespace keys = cluster::keys;
 
 constexpr Duration kRegisterPeriod = 1s;
+constexpr Duration kRememberPeriod = 100ms;
+
+cluster::MemoryPlace place_in(ArchiveStore& store) {
+  const auto decrypt = [key = store.key()](ByteView sealed) -> Result<Bytes> {
+    if (auto plain = open_block(key, sealed)) return std::move(*plain);
+    return fail("it is damaged");
+  };
+  return {
+      {std::shared_ptr<Disk>(), &store.disk()}, std::bind_front(seal_block, store.key()), decrypt};
+}
 
 }  // namespace
 
@@ -22,6 +33,8 @@ SiteWatcher::SiteWatcher(const cluster::Context& context, cluster::ArchiverRecor
       store_(store),
       seal_(std::move(seal)),
       mirror_(context, keys::kState, std::bind_front(&SiteWatcher::follow, this)),
+      lineages_(context, mirror_, self.id, place_in(store)),
+      memory_timer_(context.loop.make_timer([this] { remember(); })),
       register_timer_(context.loop.make_timer([this] { register_self(); })) {
   self.incarnation = cluster::draw_incarnation(context.loop);
   self.started = context.loop.wall_time();
@@ -40,7 +53,6 @@ void SiteWatcher::register_self() {
   register_timer_->set(context_.loop.now() + kRegisterPeriod);
   // The leader's pulse changes several times a second, unless the watch has stalled.
   if (std::exchange(last_revision_, mirror_.revision()) == mirror_.revision()) mirror_.refresh();
-  lasting_.write_back();
   if (is_registered()) return;
   const auto ignore = [](const Result<Store::Outcome>&) {};
   context_.store.commit({.writes = {{own_key_, own_record_}}}, ignore);
@@ -89,8 +101,17 @@ void SiteWatcher::follow_lasting(const std::vector<Store::Item>& changes) {
   if (std::ranges::count(changes, keys::kSite, &Store::Item::key) > 0 && sites.contains(site())) {
     for (const auto& [key, value] : sites.at(site()).records) lasting_.learn(key, value);
   }
-  for (const Store::Item& item : changes) lasting_.follow(item);
+  for (const Store::Item& item : changes) {
+    lasting_.follow(item);
+    lineages_.follow(item);
+  }
+  remember();
+}
+
+void SiteWatcher::remember() {
+  memory_timer_->set(context_.loop.now() + kRememberPeriod);
   lasting_.write_back();
+  lineages_.tick();
 }
 
 void SiteWatcher::record_site() {

@@ -8,6 +8,7 @@
 
 #include "archiver/store/archive_store.h"
 #include "cluster/membership/lasting_records.h"
+#include "cluster/membership/lineage_memory.h"
 
 namespace tercet::archive {
 
@@ -36,6 +37,7 @@ class SiteWatcher {
   void follow(const std::vector<Store::Item>& changes);
   void register_self();
   void follow_lasting(const std::vector<Store::Item>& changes);
+  void remember();
   void record_site();
   void record_token(const GuestSpec& listed);
   std::string site() const;
@@ -48,6 +50,8 @@ class SiteWatcher {
   std::map<std::string, ListedGuest> guests_;
   cluster::Mirror mirror_;
   cluster::LastingRecords lasting_{context_, mirror_};
+  cluster::LineageMemory lineages_;
+  const std::unique_ptr<Timer> memory_timer_;
   Store::Revision last_revision_ = -1;  // When the register timer last fired.
   const std::unique_ptr<Timer> register_timer_;
 };

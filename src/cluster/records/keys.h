@@ -28,13 +28,20 @@ inline const std::string kSite = kState + "site";  // See archiver/core/site_wat
 inline const std::string kRestoredSites = kState + "restored-sites/";
 inline const std::string kRestores = kState + "restores/";
 inline const std::string kModules = kState + "modules/";
-inline const std::string kKept = kState + "kept/";              // Each host writes its own.
-inline const std::string kRemembered = kState + "remembered/";  // Each controller writes its own.
+inline const std::string kKept = kState + "kept/";  // Each host writes its own.
+// Each controller and archiver writes its own of these two: see LineageMemory.
+inline const std::string kRemembered = kState + "remembered/";
+inline const std::string kRecalled = kState + "recalled/";
 inline const std::string kTenants = kState + "tenants/";
 inline const std::string kShares = kState + "shares/";
 inline const std::string kBooks = kState + "books/";
 inline const std::string kRevoked = kState + "revoked/";      // Every node follows this.
 inline const std::string kWithdrawn = kState + "withdrawn/";  // Then TENANT/NAME.
+inline const std::string kStopped = kState + "stopped/";
+inline std::string stops_of(const std::string& tenant) { return kStopped + tenant + "/"; }
+inline std::string stop(const std::string& tenant, GuestId guest) {
+  return fmt::format("{}{}", stops_of(tenant), guest);
+}
 inline const std::string kQuotas = kState + "quotas/";
 inline const std::string kHeldNames = kState + "held/";
 // While it is there, a host may bring a disk that this etcd does not know.

@@ -72,8 +72,8 @@ struct ArchiverRecord : NodeRecord {
                 set_size, tenant)
 };
 
-// Written by a host while it keeps replicas that it does not serve, and by a controller while it
-// remembers later lineages than etcd has.
+// Written by a host while it keeps replicas that it does not serve, and by a controller or archiver
+// while it remembers later lineages than etcd has.
 struct KeptRecord {
   static constexpr size_t kMaxReplicas = 512;  // Inside the store's limit on one transaction.
 
@@ -194,6 +194,14 @@ struct WithdrawnRecord {
   RecordVersion version;
 
   TERCET_FIELDS(fingerprints, caller_token_hash, version)
+};
+
+// See controller/state/recorded_stops.h.
+struct StoppedRecord {
+  uint64_t forced_recoveries = 0;
+  RecordVersion version;
+
+  TERCET_FIELDS(forced_recoveries, version)
 };
 
 struct BookRecord {

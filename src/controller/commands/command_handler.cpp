@@ -112,6 +112,11 @@ void CommandHandler::drain(const HostId& host, bool draining, Done<> done, const
 }
 
 void CommandHandler::forget(const std::string& node, Done<> done, const Actor& by, bool is_forced) {
+  const auto forget_damaged_memory = [&] {  // Only that node could have written it again.
+    const Store::Item memory = parts_.mirror.get(keys::kRemembered + node);
+    if (context_.read<KeptRecord>(memory).is_damaged())
+      parts_.chain.amend({{memory.key, std::nullopt}});
+  };
   for (const auto& [role, prefix] : keys::kRegisters) {
     const Store::Item item = parts_.mirror.get(prefix + node);
     if (!item.value) continue;
@@ -122,10 +127,7 @@ void CommandHandler::forget(const std::string& node, Done<> done, const Actor& b
       parts_.state.forget_host({node});
     } else {
       parts_.chain.append({{item.key, std::nullopt}});
-      // Only that controller could have written it again.
-      const Store::Item memory = parts_.mirror.get(keys::kRemembered + node);
-      if (context_.read<KeptRecord>(memory).is_damaged())
-        parts_.chain.amend({{memory.key, std::nullopt}});
+      forget_damaged_memory();
     }
     return note({.verb = "forget", .subject = node, .detail = is_forced ? "by force" : ""},
                 std::move(done), by);
@@ -133,6 +135,7 @@ void CommandHandler::forget(const std::string& node, Done<> done, const Actor& b
   // One that is alive registers again.
   if (parts_.mirror.get(keys::kArchivers + node).value) {
     parts_.chain.append({{keys::kArchivers + node, std::nullopt}});
+    forget_damaged_memory();
     return note({"forget", node}, std::move(done), by);
   }
   done(refuse(Kind::kNotFound, "there is no node {}: see `tercet status`", node));

@@ -141,6 +141,11 @@ Outcome<> Deployer::check(Deployment& deployment) const {
     return refuse(Kind::kNotYet,
                   "the cluster is being rebuilt: try again once `tercet rebuild` has ended");
   }
+  if (!spec.archive.value.origin_source && tenancy_.rebuilder.is_needed()) {
+    return refuse(Kind::kUndone,
+                  "etcd has lost this cluster's guests: the operator must run `tercet rebuild` "
+                  "first, even if no disk has them");
+  }
   if (spec.archive.value.holds_replies && !tenancy_.archivers.can_archive(spec)) {
     return refuse(
         Kind::kInvalid,

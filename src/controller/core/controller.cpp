@@ -38,7 +38,7 @@ Controller::Controller(Context context, ControllerRecord self, std::shared_ptr<D
       proxy_(context_),
       detector_(context_, proxy_),
       mirror_(context_, keys::kState, std::bind_front(&Controller::follow, this)),
-      memory_(context_, mirror_, self_.id, disk),
+      memory_(context_, mirror_, self_.id, {disk}),
       lasting_(context_, mirror_, std::move(disk)),
       election_(context_, mirror_, self_,
                 [this](PulseRecord pulse, Store::Revision term, const std::string& reason) {
@@ -77,8 +77,7 @@ void Controller::follow(const std::vector<Store::Item>& changes) {
     lasting_.records().follow(item);
     if (item.key == keys::kPulse) pulse_seen_at_ = context_.loop.now();
     if (item.key == keys::kFormat) follow_format(item);
-    if (item.key.starts_with(keys::kGuests)) memory_.note(item.key);
-    if (item.key == keys::kRemembered + self_.id) memory_.check_published(item);
+    memory_.follow(item);
     if (item.key == keys::kControllers + self_.id &&
         context_.read<ControllerRecord>(item).is_damaged()) {
       uplink_->register_self();  // No node can dial it, so no leader would tell it to.

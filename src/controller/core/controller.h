@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 
+#include "cluster/membership/lineage_memory.h"
 #include "cluster/membership/mirror.h"
 #include "cluster/membership/uplink.h"
 #include "controller/commands/hold_change.h"
@@ -16,7 +17,6 @@
 #include "controller/core/election.h"
 #include "controller/state/failure_detector.h"
 #include "controller/state/lasting_memory.h"
-#include "controller/state/lineage_memory.h"
 #include "controller/state/requests.h"
 
 namespace tercet::controller {
@@ -134,7 +134,7 @@ class Controller {
   cluster::StoreProxy proxy_;
   FailureDetector detector_;
   cluster::Mirror mirror_;
-  LineageMemory memory_;
+  cluster::LineageMemory memory_;
   LastingMemory lasting_;
   HouseCheck house_check_ = [](GuestSpec&, const GuestSpec*) { return Outcome<>(); };
   bool is_fit_ = true;

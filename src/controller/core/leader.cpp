@@ -46,9 +46,9 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
                 {quotas_, names_, shares_, deadlines_, kept_specs_, formats_, stopper_, archivers_,
                  rebuilder_, house_check, withdrawals_},
                 health_, defragmenter_, standbys_, actions_),
-      kept_(context, mirror, state_, memory),
+      kept_(context, mirror, state_, memory, stops_),
       rebuilder_(context, {mirror, detector, chain_, state_, health_, modules_, actions_, memory,
-                           archivers_, lasting_}),
+                           archivers_, lasting_, stops_}),
       sweeper_(context, mirror),
       formats_(context, mirror, state_, rebuilder_),
       reporter_(context, mirror, detector, chain_, state_, health_, seats_, kept_, shares_,
@@ -180,6 +180,7 @@ void Leader::follow(const std::vector<Store::Item>& changes) {
   for (const Store::Item& item : changes) {
     damaged_.on_changed(item);
     withdrawals_.follow(item);
+    kept_.follow(item);
     if (by_a_leader.contains(item.modified)) continue;
     for (const std::string* prefix : {&keys::kGuests, &keys::kSpecs}) {
       if (item.key.starts_with(*prefix)) quarantine_.on_changed(item.key.substr(prefix->size()));

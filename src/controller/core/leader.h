@@ -28,7 +28,7 @@ class Leader {
  public:
   // The election wrote `pulse` at revision `term`.
   Leader(const cluster::Context& context, const cluster::Mirror& mirror, FailureDetector& detector,
-         const LineageMemory& memory, cluster::LastingRecords& lasting,
+         const cluster::LineageMemory& memory, cluster::LastingRecords& lasting,
          const HouseCheck& house_check, cluster::PulseRecord pulse, Store::Revision term);
   ~Leader();
 
@@ -91,6 +91,7 @@ class Leader {
   ClusterState state_;
   LastingWriter lasting_;
   Withdrawals withdrawals_{context_, state_, lasting_};
+  RecordedStops stops_{state_, lasting_};
   Health health_;
   RepairQueue repairs_;
   Defragmenter defragmenter_;

@@ -138,15 +138,6 @@ const ReplicaConfig& newest_config(const std::map<HostId, ReplicaOnDisk>& holdin
   return std::ranges::max_element(holdings, {}, age)->second.config;
 }
 
-bool accounts_for(const cluster::GuestRecord& record, const Lineage& remembered) {
-  if (record.lineage.continues(remembered)) return true;
-  const std::optional<Lineage>& disks = record.rebuilt_from;
-  // An earlier rebuild that no disk heard of has leapt from the same seats.
-  return disks && remembered.forced_recoveries > disks->forced_recoveries &&
-         remembered.first_seats == disks->first_seats &&
-         (remembered.swaps == disks->swaps || remembered.swaps == disks->swaps + kLeap);
-}
-
 Result<Revival> prove(const Evidence& evidence, WallTime now) {
   TERCET_TRY(check_one_history(evidence));
   TERCET_TRY(check_members(evidence));

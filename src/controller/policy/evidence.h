@@ -6,14 +6,13 @@
 #include <set>
 #include <vector>
 
-#include "cluster/records/records.h"
+#include "cluster/records/rebuilt_lineage.h"
 #include "common/base/result.h"
 #include "common/model/holding.h"
 
 namespace tercet::controller {
 
-// etcd may have counted on after the hosts last heard from it, but not this far.
-constexpr uint64_t kLeap = 1 << 20;
+using cluster::kLeap;
 
 struct Evidence {
   const std::map<HostId, ReplicaOnDisk>& holdings;  // Of one guest. Not empty.
@@ -33,11 +32,6 @@ struct Revival {
 };
 
 const ReplicaConfig& newest_config(const std::map<HostId, ReplicaOnDisk>& holdings);
-
-// Whether a controller that remembers this lineage of a guest knows of nothing that its record
-// lacks. A recovery that was forced on the seats from which the guest was then rebuilt, and was on
-// none of their disks, has not taken place.
-bool accounts_for(const cluster::GuestRecord& record, const Lineage& remembered);
 
 // Seats from which a recovery gets every acknowledged input. Otherwise the error says what is in
 // doubt, and what would settle it.

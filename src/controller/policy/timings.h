@@ -239,9 +239,6 @@ constexpr Duration kTombstoneSweep = 1h;
 // A look at which formats the nodes know reads every node's record.
 constexpr Duration kFormatLook = 1s;
 
-// After a controller has failed to write what it remembers to its disk.
-constexpr Duration kMemoryRetry = 1s;
-
 // In a rebuild. A host that takes longer to answer counts as away for that round.
 constexpr Duration kDiskQuestionPatience = 2s;
 // Between two questions to one host about the replicas that it keeps.

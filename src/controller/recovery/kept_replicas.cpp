@@ -26,19 +26,25 @@ bool is_ahead(const KeptReplica& replica, const Guest& guest) {
 }  // namespace
 
 KeptReplicas::KeptReplicas(const Context& context, const Mirror& mirror, ClusterState& state,
-                           const LineageMemory& memory)
-    : context_(context), mirror_(mirror), state_(state) {
+                           const LineageMemory& memory, const RecordedStops& stops)
+    : context_(context), mirror_(mirror), state_(state), stops_(stops) {
   read_reports();
   // So that each is looked at once, even if no host keeps it any more.
   for (const auto& [id, guest] : state.guests()) {
-    if (guest.record.suspended) kept_.try_emplace(id);
+    if (guest.record.suspended || stops.is_stopped(guest.record.spec, guest.record.lineage))
+      kept_.try_emplace(id);
   }
   // Not by way of etcd, which would leave a moment in which the former seats serve.
-  for (const auto& [id, lineage] : memory.lineages()) {
+  for (const auto& [id, lineage] : memory.recollection().lineages) {
     const Guest* guest = state.find(id);
     if (!guest || accounts_for(guest->record, lineage)) continue;
     remembered_[id][{memory.controller()}] = {.guest = id, .lineage = lineage};
   }
+}
+
+void KeptReplicas::follow(const Store::Item& item) {
+  if (item.key.starts_with(keys::kStopped))
+    kept_.try_emplace(keys::guest_of_replica_config(item.key));
 }
 
 void KeptReplicas::tick() {
@@ -134,8 +140,9 @@ void KeptReplicas::review(const Guest& guest, const ByHost& kept) {
     state_.reassign(guest.id(), std::move(assignment));
   }
 
-  const bool ahead =
-      !who_is_ahead(guest, kept_).empty() || !who_is_ahead(guest, remembered_).empty();
+  const bool ahead = stops_.is_stopped(guest.record.spec, guest.record.lineage) ||
+                     !who_is_ahead(guest, kept_).empty() ||
+                     !who_is_ahead(guest, remembered_).empty();
   if (ahead == guest.record.suspended) return;
   // The record that cannot be read may be the one for which it was suspended.
   if (!ahead && (has_damaged_report_ || !damaged_memories_.empty())) return;
@@ -153,6 +160,13 @@ std::vector<KeptReplica> KeptReplicas::on(const HostId& host) const {
 }
 
 std::string KeptReplicas::explain_suspension(const Guest& guest) const {
+  if (stops_.is_stopped(guest.record.spec, guest.record.lineage)) {
+    return fmt::format(
+        "etcd is older than its end: it was stopped or replaced under another copy of etcd. Run "
+        "`tercet stop {0} --force`. Or `tercet recover {0} --force` serves whatever its hosts "
+        "still have",
+        guest.name());
+  }
   const std::vector<std::string> hosts = who_is_ahead(guest, kept_);
   const std::string witness =
       hosts.empty()
@@ -170,7 +184,7 @@ std::string KeptReplicas::explain_suspension(const Guest& guest) const {
 }
 
 uint64_t KeptReplicas::most_forced_recoveries(GuestId guest) const {
-  uint64_t most = 0;
+  uint64_t most = stops_.forced_recoveries_at_stop(state_.find(guest)->record.spec).value_or(0);
   for (const auto* witnesses : {&kept_, &remembered_}) {
     const auto found = witnesses->find(guest);
     if (found == witnesses->end()) continue;

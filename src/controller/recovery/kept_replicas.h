@@ -3,7 +3,8 @@
 //
 // If only a guest's epoch is out of date, it gets a higher one and serves on. If its seats have
 // moved since, it is suspended, for those that etcd names may lack acknowledged inputs. What
-// controllers remember shows that too: see LineageMemory.
+// controllers and archivers remember shows that too: see LineageMemory. So is a guest suspended
+// that has been stopped since.
 #pragma once
 
 #include <map>
@@ -11,16 +12,19 @@
 #include <string>
 #include <vector>
 
+#include "cluster/membership/lineage_memory.h"
 #include "controller/state/cluster_state.h"
-#include "controller/state/lineage_memory.h"
+#include "controller/state/recorded_stops.h"
 
 namespace tercet::controller {
 
 class KeptReplicas {
  public:
   KeptReplicas(const cluster::Context& context, const cluster::Mirror& mirror, ClusterState& state,
-               const LineageMemory& memory);
+               const cluster::LineageMemory& memory, const RecordedStops& stops);
 
+  // With each change that the mirror has taken.
+  void follow(const Store::Item& item);
   void tick();
 
   std::vector<KeptReplica> on(const HostId& host) const;
@@ -43,6 +47,7 @@ class KeptReplicas {
   const cluster::Context& context_;
   const cluster::Mirror& mirror_;
   ClusterState& state_;
+  const RecordedStops& stops_;
   std::map<std::string, Store::Revision> read_;  // The reports that `kept_` was made from.
   std::map<GuestId, ByHost> kept_;               // Only those that bear the seal.
   // By the controller's name in place of a host's, and with nothing but the lineage.

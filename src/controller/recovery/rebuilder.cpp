@@ -104,6 +104,7 @@ void Rebuilder::ask_archivers() {
 void Rebuilder::tick() {
   const RealTime now = context_.loop.now();
   retriever_.tick();
+  has_been_open_ |= is_open();
   if (open_until_ && !poll_ && now >= next_poll_) ask_archivers();
   if (round_ && ((round_->awaited.empty() && !poll_) || now >= round_->deadline)) {
     conclude(*std::exchange(round_, std::nullopt));
@@ -112,7 +113,23 @@ void Rebuilder::tick() {
     open_until_.reset();
     parts_.chain.append({{keys::kRebuilding, std::nullopt}});
   }
-  if (!open_until_ && !parts_.state.guests().empty()) declare_all_listed();
+  if (!open_until_ && !parts_.state.guests().empty() && !is_needed()) declare_all_listed();
+}
+
+// An archiver's word is not enough, since it may have come from a site that is lost whole.
+bool Rebuilder::is_needed() const {
+  if (are_all_listed_ || has_been_open_) return false;
+  const auto misses_one = [&](const LineageMemory::Recollection& remembered) {
+    return std::ranges::any_of(remembered.bearers, [&](const auto& bearer) {
+      return !parts_.state.find(bearer.first) && !parts_.state.quarantined().contains(bearer.first);
+    });
+  };
+  return misses_one(parts_.memory.recollection()) ||
+         std::ranges::any_of(parts_.mirror.under(keys::kRecalled), [&](const Store::Item& item) {
+           const std::string node = item.key.substr(keys::kRecalled.size());
+           return parts_.mirror.get(keys::kControllers + node).value &&
+                  misses_one(LineageMemory::recalled_in(item));
+         });
 }
 
 void Rebuilder::declare_all_listed() {
@@ -126,6 +143,9 @@ void Rebuilder::cancel(const Refusal& why) {
 // Deciding.
 
 void Rebuilder::weigh(Round& round) {
+  round.remembered = parts_.memory.recollection();
+  for (const Store::Item& item : parts_.mirror.under(keys::kRecalled))
+    round.remembered.add(LineageMemory::recalled_in(item));
   for (auto& [guest, claims] : round.claims) {
     VerifiedClaims& testimony = round.guests[guest] = weigh_claims(context_.seal_key, claims);
     const auto is_doubted = [&](const auto& item) { return round.order.lost.contains(item.first); };
@@ -209,12 +229,12 @@ Result<Revival> Rebuilder::judge(const Round& round, GuestId guest) const {
   if (testimony.is_proven) {
     const Result<> named = check_bears_its_name(round, newest_config(evidence.holdings).spec);
     proven = named.and_then([&] { return prove(evidence, now); });
-    if (proven) proven = heed_memory(*proven, evidence);
+    if (proven) proven = heed_memory(round, *proven, evidence);
   }
   if (proven) return proven;
   if (round.order.forced.contains(guest)) {
     return guess(evidence, now).and_then([&](const Revival& guessed) {
-      return heed_memory(guessed, evidence);
+      return heed_memory(round, guessed, evidence);
     });
   }
   return fail(
@@ -225,15 +245,22 @@ Result<Revival> Rebuilder::judge(const Round& round, GuestId guest) const {
 
 // A guest is suspended if it has fewer forced recoveries than a controller remembers. One that was
 // ordered for these very seats, and is on none of their disks, has not taken place.
-Result<Revival> Rebuilder::heed_memory(Revival revival, const Evidence& evidence) const {
-  const auto found = parts_.memory.lineages().find(revival.spec.id);
-  if (found == parts_.memory.lineages().end()) return revival;
-  const Lineage& remembered = found->second;
+Result<Revival> Rebuilder::heed_memory(const Round& round, Revival revival,
+                                       const Evidence& evidence) const {
   uint64_t& forced = revival.lineage.forced_recoveries;
+  if (parts_.stops.is_stopped(revival.spec, revival.lineage)) {
+    if (!revival.forced) return fail("it was stopped or replaced while these hosts were away");
+    forced = *parts_.stops.forced_recoveries_at_stop(revival.spec) + 1;
+  }
+  const auto found = round.remembered.lineages.find(revival.spec.id);
+  if (found == round.remembered.lineages.end()) return revival;
+  const Lineage& remembered = found->second;
   if (revival.forced) forced = std::max(forced, remembered.forced_recoveries + 1);
   const ReplicaConfig& newest = newest_config(evidence.holdings);
   if (!revival.forced && has_moved_on(remembered, evidence)) {
-    return fail("this controller remembers later seats than these disks do. Start its other hosts");
+    return fail(
+        "a controller or archiver remembers later seats than these disks do. Start its other "
+        "hosts");
   }
   if (remembered.forced_recoveries <= forced) return revival;
 
@@ -252,13 +279,13 @@ Result<Revival> Rebuilder::heed_memory(Revival revival, const Evidence& evidence
 
 // An etcd that was old or new may give a later guest a lower id, and a calendar may have been set
 // back. So one guest is later than another only by two of three signs: the id, the time of its
-// deployment, and this controller's memory, if that knows both. Otherwise the operator must choose.
+// deployment, and what nodes remember, if they know both. Otherwise the operator must choose.
 Result<> Rebuilder::check_bears_its_name(const Round& round, const GuestSpec& spec) const {
   if (round.order.forced.contains(spec.id)) return {};
   const LineageMemory::Bearer own{spec.id, spec.born};
-  const auto last = parts_.memory.bearer_of(spec.name);
+  const auto last = round.remembered.bearer_of(spec.name);
   const auto is_later = [&](const LineageMemory::Bearer& one, const LineageMemory::Bearer& other) {
-    const auto& known = parts_.memory.lineages();
+    const auto& known = round.remembered.lineages;
     const bool knows_both = known.contains(one.guest) && known.contains(other.guest);
     if (knows_both && last == other) return false;
     const bool is_last = knows_both && last == one;

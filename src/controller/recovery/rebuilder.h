@@ -5,20 +5,22 @@
 //
 // Gateways cannot tell a new cluster's empty etcd from one that awaits a rebuild. So they say 503
 // of an unknown guest, and not 404, until they are told that all guests are listed: at the first
-// deployment, after a round that leaves none out, or when the operator has stopped asking.
+// deployment unless one is known to be missing, after a round that leaves none out, or when the
+// operator has stopped asking.
 #pragma once
 
 #include <map>
 #include <optional>
 #include <set>
 
+#include "cluster/membership/lineage_memory.h"
 #include "controller/modules/module_retriever.h"
 #include "controller/policy/evidence.h"
 #include "controller/recovery/testimony.h"
 #include "controller/state/action_log.h"
 #include "controller/state/archiver_sets.h"
 #include "controller/state/lasting_writer.h"
-#include "controller/state/lineage_memory.h"
+#include "controller/state/recorded_stops.h"
 
 namespace tercet::controller {
 
@@ -32,9 +34,10 @@ class Rebuilder {
     const Health& health;
     ModuleStore& modules;
     ActionLog& actions;
-    const LineageMemory& memory;
+    const cluster::LineageMemory& memory;
     const ArchiverSets& archivers;
     LastingWriter& lasting;
+    const RecordedStops& stops;
   };
 
   Rebuilder(const cluster::Context& context, const Parts& parts);
@@ -49,6 +52,8 @@ class Rebuilder {
   // Meanwhile no guest may start: it could take the name, or two hosts, of one that is to come
   // back.
   bool is_under_way() const { return round_ || context_.loop.now() < under_way_until_; }
+  // A controller remembers guests that this etcd has lost, and no rebuild has begun.
+  bool is_needed() const;
   // Hosts may join with the disks that they have.
   bool is_open() const { return open_until_.has_value(); }
   bool are_all_listed() const { return are_all_listed_; }
@@ -64,7 +69,9 @@ class Rebuilder {
     std::map<GuestId, std::map<HostId, ReplicaOnDisk>> claims;
     std::map<GuestId, VerifiedClaims> guests;  // Once the claims have been weighed.
     std::map<std::string, std::vector<HostId>> module_holders;
-    std::map<std::string, std::vector<LineageMemory::Bearer>> namesakes;  // Those that are proven.
+    std::map<std::string, std::vector<cluster::LineageMemory::Bearer>>
+        namesakes;                                    // Those that are proven.
+    cluster::LineageMemory::Recollection remembered;  // By any controller or archiver.
   };
 
   void ask_archivers();
@@ -74,7 +81,7 @@ class Rebuilder {
   void expect_another_round(const RebuildReport& report);
   Result<Revival> judge(const Round& round, GuestId guest) const;
   Result<> check_bears_its_name(const Round& round, const GuestSpec& spec) const;
-  Result<Revival> heed_memory(Revival revival, const Evidence& evidence) const;
+  Result<Revival> heed_memory(const Round& round, Revival revival, const Evidence& evidence) const;
   Result<> check_fits(const Round& round, const Revival& revival) const;
   Result<bool> has_modules(Round& round, const GuestSpec& spec);
   void drop_unbegun_upgrade(Round& round, GuestSpec& spec);
@@ -89,6 +96,7 @@ class Rebuilder {
   RealTime next_poll_ = RealTime::min();
   std::optional<RealTime> open_until_;  // While etcd has keys::kRebuilding.
   RealTime under_way_until_ = RealTime::min();
+  bool has_been_open_ = false;
   bool are_all_listed_;  // Whether etcd has keys::kAllListed.
 };
 

@@ -560,6 +560,7 @@ void ClusterState::write(const GuestRecord* before, GuestRecord* after) {
     if (!has_spec) writes.push_back({key + keys::kSpecSuffix, stored});
   }
   chain_.append(std::move(writes));
+  if (!after) note_removal_(*before);
   if (after && is_revised) note_new_settings_(before ? &before->spec : nullptr, *after);
 }
 

@@ -65,6 +65,9 @@ class ClusterState {
   // `note` may amend the step that writes a guest's settings. `before` is null for a new guest.
   using OnNewSettings = std::function<void(const GuestSpec* before, const cluster::GuestRecord&)>;
   void on_new_settings(OnNewSettings note) { note_new_settings_ = std::move(note); }
+  // Likewise for the step that removes a guest.
+  using OnRemoval = std::function<void(const cluster::GuestRecord&)>;
+  void on_removal(OnRemoval note) { note_removal_ = std::move(note); }
   // True if that is the key of the guest's environment, and it lacked it.
   bool take_env_key(GuestId id, ByteView key);
   void choose_gateway(GuestId id, const GatewayId& gateway);
@@ -153,6 +156,7 @@ class ClusterState {
   Format format_;
   std::function<void(GuestSpec&, Assignment&)> amend_new_guest_ = [](auto&, auto&) {};
   OnNewSettings note_new_settings_ = [](auto*, auto&) {};
+  OnRemoval note_removal_ = [](auto&) {};
   std::map<GuestId, Guest> guests_;
   std::map<std::string, GuestId> names_;
   std::map<Tenant, std::set<GuestId>> by_tenant_;

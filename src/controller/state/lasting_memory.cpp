@@ -17,7 +17,7 @@ constexpr Duration kRestPerByte = 50ns;
 
 LastingMemory::LastingMemory(const cluster::Context& context, const cluster::Mirror& mirror,
                              std::shared_ptr<Disk> disk)
-    : records_(context, mirror), file_(context, std::move(disk), "lasting") {
+    : records_(context, mirror), file_(context, {std::move(disk)}, "lasting") {
   for (const auto& [key, value] : file_.load<SavedRecord>()) records_.learn(key, value);
   changes_seen_ = records_.changes();
 }

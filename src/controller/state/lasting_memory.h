@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cluster/membership/lasting_records.h"
-#include "controller/state/memory_file.h"
+#include "cluster/membership/memory_file.h"
 
 namespace tercet::controller {
 
@@ -17,7 +17,7 @@ class LastingMemory {
 
  private:
   cluster::LastingRecords records_;
-  MemoryFile file_;
+  cluster::MemoryFile file_;
   uint64_t changes_seen_ = 0;
 };
 

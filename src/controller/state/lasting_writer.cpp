@@ -33,7 +33,7 @@ void LastingWriter::offer(const std::string& key, const Bytes& value) {
 
 void LastingWriter::prune(const std::string& prefix, size_t most_bytes,
                           const std::function<bool(const std::string&)>& may_go) {
-  constexpr size_t kMostAtOnce = 64;
+  constexpr size_t kMostAtOnce = 16;
   std::set<std::tuple<int64_t, std::string, size_t>> by_age;
   size_t bytes = 0;
   const auto& all = records_.all();

@@ -1,14 +1,14 @@
-#include "controller/state/memory_file.h"
+#include "cluster/membership/memory_file.h"
 
 #include <algorithm>
 
 #include "common/base/hash.h"
 #include "common/runtime/offload.h"
-#include "controller/policy/timings.h"
 
-namespace tercet::controller {
+namespace tercet::cluster {
 namespace {
 
+constexpr Duration kSaveRetry = 1s;
 constexpr size_t kMaxFileSize = 1 << 30;
 
 struct Stored {
@@ -45,8 +45,9 @@ Result<> write_content(Disk& disk, const std::string& name, const Bytes& content
 }  // namespace
 
 Bytes MemoryFile::read() const {
-  if (!disk_) return {};
-  Result<Bytes> content = read_content(*disk_, name_);
+  if (!place_.disk) return {};
+  Result<Bytes> content = read_content(*place_.disk, name_);
+  if (content && !content->empty()) content = place_.decrypt(*content);
   if (content) return std::move(*content);
   context_.log(fmt::format("cannot read the file {}, and so goes by etcd alone: {}", name_,
                            content.error().message));
@@ -58,15 +59,15 @@ void MemoryFile::save(Bytes content, Duration rest) {
   save_at_ = RealTime::max();
   offload(
       context_.loop, Lane::kBulk,
-      [disk = disk_, name = name_, content = std::move(content)] {
-        return write_content(*disk, name, content);
+      [place = place_, name = name_, content = std::move(content)] {
+        return write_content(*place.disk, name, place.encrypt(content));
       },
       lifetime_.guard([this, rest](const Result<>& written) {
-        save_at_ = context_.loop.now() + (written ? rest : timings::kMemoryRetry);
+        save_at_ = context_.loop.now() + (written ? rest : kSaveRetry);
         is_saved_ &= written.has_value();
         if (std::exchange(has_failed_to_save_, !written) || written) return;
         context_.log(fmt::format("cannot write the file {}: {}", name_, written.error().message));
       }));
 }
 
-}  // namespace tercet::controller
+}  // namespace tercet::cluster
