@@ -85,8 +85,9 @@ class Witnesses(GoingBack):
     def test_nothing_is_deployed_before_the_rebuild(self):
         cluster = self.cluster
         cluster.run("backup", "shop", cluster.folder / "backup")
-        self.switch_off("h4", "h5", "h6")
-        self.wipe("etcd")
+        cluster.kill("e1", "h4", "h5", "h6")
+        self.wipe("etcd", "hosts/h4", "hosts/h5", "hosts/h6")
+        cluster.ended.update(cluster.ids("h"))
         tercet("up", "--dir", cluster.folder, "--detach", check=False)  # The hosts that have disks exit.
         wait_until("the others are up", lambda: len(cluster.status()["hosts"]) == 3)
         for words in (("deploy", "shop", wasm("payments")), ("restore", "shop", cluster.folder / "backup")):
