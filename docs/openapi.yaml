@@ -326,6 +326,16 @@ paths:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/hosts/{host}/roll:
+    parameters: [{name: host, in: path, required: true, schema: {type: string}}]
+    put:
+      summary: Drain a host for a roll, so that a repeat of that roll undoes it.
+      operationId: drainHostForRoll
+      tags: [controller]
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/nodes/{id}:
     parameters: [{name: id, in: path, required: true, schema: {type: string}}]
     delete:
@@ -707,6 +717,17 @@ paths:
         "200":
           description: One for each that answers.
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Counters"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/etcd/health:
+    get:
+      summary: Whether each member of etcd could take part in a write.
+      operationId: getEtcdHealth
+      tags: [controller]
+      responses:
+        "200":
+          description: One for each member in the controller's `--etcd`.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/EtcdHealth"}}}}
         default: {$ref: "#/components/responses/Refusal"}
 
   /v1/etcd/credentials:
@@ -1408,6 +1429,7 @@ components:
         data_dir: {type: string}
         slots: {type: integer}
         replicas: {type: integer}
+        drained_by_roll: {type: boolean, description: "`tercet roll` has drained it, and has yet to undo that."}
         kept:
           description: Replicas on its disk that it does not serve, because etcd does not list them or is older than they are.
           type: array
@@ -1597,6 +1619,12 @@ components:
         digest: {type: string, description: Of the files that it has taken up.}
         settled: {type: boolean, description: It has also checked each of its links against them.}
         fault: {type: string, description: "Why it cannot use the files that are there now, if so."}
+
+    EtcdHealth:
+      type: object
+      properties:
+        endpoint: {type: string}
+        fault: {type: string, description: Empty if it is healthy.}
 
     EtcdCredentials:
       type: object

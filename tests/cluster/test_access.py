@@ -15,6 +15,7 @@ RECORD_ROUTES = ["PUT /v1/recording", "DELETE /v1/recording", "GET /v1/record/0"
 GATEWAY_ROUTES = ["GET /v1/hosted/1/logs", "GET /v1/hosted/1/decisions",
                   "GET /v1/hosted/1/deadlines", "GET /v1/hosted/1/usage", "GET /v1/hosted/1/metrics"]
 OPERATOR_ROUTES = [
+    "GET /v1/etcd/health", "PUT /v1/hosts/h1/roll",
     "GET /v1/etcd", "GET /v1/guests/anns/decisions", "POST /v1/guests/anns/move",
     "POST /v1/guests/anns/recover", "PUT /v1/hosts/h1/drain", "DELETE /v1/hosts/h1/drain",
     "POST /v1/rebuild",

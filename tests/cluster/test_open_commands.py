@@ -2,7 +2,7 @@
 
 import concurrent.futures
 
-from harness import ClusterTest, tercet, wait_until
+from harness import ClusterTest, wait_until
 from notifier_cases import Merchant
 from open_bugs import demand, open_bug
 
@@ -22,30 +22,6 @@ class Commands(ClusterTest):
         cluster.run("stop", "shop", "--yes")
         done = cluster.run("restore", "shop", "--from-archive", check=False)
         demand("24 KiB" not in done.stderr, done.stderr)
-
-    @open_bug
-    def test_a_password_in_utf16_is_refused_or_opens_its_backup(self):
-        cluster = self.start(hosts=3)
-        first, typed, backup = (cluster.folder / name for name in ("first", "typed", "shop.backup"))
-        first.write_bytes("\ufeffseven green doors\r\n".encode("utf-16-le"))
-        typed.write_text("seven green doors\n")
-        cluster.deploy("shop")
-        made = cluster.run("backup", "shop", backup, "--password-file", first, check=False)
-        if made.returncode:
-            self.assertRefused(made, "UTF")
-            return
-        done = cluster.run("restore", "copy", backup, "--password-file", typed, check=False)
-        demand("password" not in done.stderr, done.stderr)
-
-    @open_bug
-    def test_a_token_that_cannot_be_written_leaves_the_former_in_force(self):
-        cluster = self.start(hosts=3)
-        file = cluster.folder / "ann.json"
-        cluster.run("token", "ann", "--out", file)
-        tercet("status", "--cluster", file)
-        self.assertRefused(cluster.run("token", "ann", "--out", cluster.folder / "missing/ann.json", check=False), "missing")
-        done = tercet("status", "--cluster", file, check=False)
-        demand(done.returncode == 0, done.stderr)
 
 
 class Calls(ClusterTest):

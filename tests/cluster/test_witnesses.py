@@ -89,7 +89,8 @@ class Witnesses(GoingBack):
         self.wipe("etcd", "hosts/h4", "hosts/h5", "hosts/h6")
         cluster.ended.update(cluster.ids("h"))
         tercet("up", "--dir", cluster.folder, "--detach", check=False)  # The hosts that have disks exit.
-        wait_until("the others are up", lambda: len(cluster.status()["hosts"]) == 3)
+        wait_until("the others are up", lambda: {"h4", "h5", "h6"} <= {
+            host["id"] for host in cluster.status()["hosts"] if host["state"] == "up"})
         for words in (("deploy", "shop", wasm("payments")), ("restore", "shop", cluster.folder / "backup")):
             self.assertRefused(cluster.run(*words, check=False), "tercet rebuild")
         self.assertProblem(request("GET", self.url + "/total"), 503)

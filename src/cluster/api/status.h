@@ -37,9 +37,10 @@ struct HostView : NodeView {
   uint32_t slots = 0;
   uint32_t replicas = 0;
   std::vector<KeptReplicaView> kept;
+  bool drained_by_roll = false;
 
   TERCET_FIELDS(id, machine, zone, pid, state, admin_url, newest_format, address, data_dir, slots,
-                replicas, kept)
+                replicas, kept, drained_by_roll)
 };
 
 struct GatewayView : NodeView {
@@ -192,6 +193,13 @@ struct QuotaView {
   std::optional<LeakBound> leak_bound;  // Of all its shares. Empty if one of its guests has none.
 
   TERCET_FIELDS(tenant, guests, max_guests, shares, free_shares_in_debt, leak_bound)
+};
+
+struct EtcdHealthView {
+  std::string endpoint;
+  std::string fault;  // Empty if it is healthy.
+
+  TERCET_FIELDS(endpoint, fault)
 };
 
 // A key of etcd whose value cannot be used.

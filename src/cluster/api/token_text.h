@@ -16,10 +16,7 @@ constexpr ByteView kByteOrderMark = "\xEF\xBB\xBF";
 // `source` names it in the error, which never quotes it.
 Result<std::string> clean_token(ByteView source, ByteView text);
 
-// Of a file that holds a password, whose blanks count.
-inline ByteView first_line_of(ByteView file) {
-  if (file.starts_with(kByteOrderMark)) file.remove_prefix(kByteOrderMark.size());
-  return file.substr(0, file.find_first_of("\r\n"));
-}
+// Of a file that holds a password, whose blanks count. UTF-16 with its mark becomes UTF-8.
+Bytes first_line_of(ByteView file);
 
 }  // namespace tercet::api

@@ -81,6 +81,7 @@ constexpr ApiVerb<NoBody> kAcceptKeys{{"POST", "/v1/guests/*/accept-keys", kTena
 constexpr ApiVerb<MoveRequest, GuestView> kMove{{"POST", "/v1/guests/*/move"}};
 constexpr ApiVerb<NoBody> kForceRecovery{{"POST", "/v1/guests/*/recover"}};
 constexpr ApiVerb<NoBody> kDrain{{"PUT", "/v1/hosts/*/drain"}};
+constexpr ApiVerb<NoBody> kDrainForRoll{{"PUT", "/v1/hosts/*/roll"}};
 constexpr ApiVerb<NoBody> kUndrain{{"DELETE", "/v1/hosts/*/drain"}};
 constexpr ApiVerb<NoBody> kForget{{"DELETE", "/v1/nodes/*"}};
 constexpr ApiVerb<NoBody> kForgetNeeded{{"DELETE", "/v1/needed-nodes/*"}};
@@ -109,6 +110,7 @@ constexpr ApiVerb<RotationNote> kNoteRotation{{"POST", "/v1/rotations"}};
 
 // etcd. A controller answers these even if it does not lead.
 constexpr ApiVerb<NoBody, List<NodeCounters>> kEtcdCounters{{"GET", "/v1/etcd"}};
+constexpr ApiVerb<NoBody, List<EtcdHealthView>> kEtcdHealth{{"GET", "/v1/etcd/health"}};
 constexpr ApiVerb<NoBody, List<EtcdCredentialsView>> kEtcdCredentials{
     {"GET", "/v1/etcd/credentials"}};
 

@@ -98,13 +98,16 @@ void CommandHandler::force_recovery(const std::string& name, Done<> done, const 
   note({"recover", name}, std::move(done), by);
 }
 
-void CommandHandler::drain(const HostId& host, bool draining, Done<> done, const Actor& by) {
+void CommandHandler::drain(const HostId& host, bool draining, Done<> done, const Actor& by,
+                           bool by_roll) {
   if (!parts_.state.hosts().contains(host)) {
     return done(refuse(Kind::kNotFound, "there is no host {}: see `tercet status`", host));
   }
-  if (draining && parts_.state.is_draining(host))
+  // The operator may take over a roll's drain, but no roll the operator's.
+  if (draining && parts_.state.is_draining(host) &&
+      (by_roll || !parts_.state.is_drained_by_roll(host)))
     return parts_.chain.when_committed(std::move(done));
-  parts_.state.set_draining(host, draining, parts_.health.is_up(host));
+  parts_.state.set_draining(host, draining, parts_.health.is_up(host), by_roll);
   parts_.actions.note(by,
                       {.verb = "drain", .subject = host.value, .detail = draining ? "" : "undone"});
   parts_.seats.review(parts_.state.fleet().guests_on(host));

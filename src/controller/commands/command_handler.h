@@ -51,7 +51,7 @@ class CommandHandler {
   void move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,
             const Actor& by);
   void force_recovery(const std::string& name, Done<> done, const Actor& by);
-  void drain(const HostId& host, bool draining, Done<> done, const Actor& by);
+  void drain(const HostId& host, bool draining, Done<> done, const Actor& by, bool by_roll);
   void forget(const std::string& node, Done<> done, const Actor& by, bool is_forced);
   void discard(GuestId guest, Done<> done, const Actor& by);
   void set_token(const std::string& tenant, const TokenChange& change, Done<> done,

@@ -25,9 +25,15 @@ using Kind = Refusal::Kind;
 constexpr size_t kMaxPending = 2048;
 constexpr size_t kMaxPendingBytes = 512 << 20;
 
+// A tenant is not told who has it.
+tl::unexpected<Refusal> clash_of_names(std::string message) {
+  return tl::unexpected(Refusal{Kind::kConflict, std::move(message),
+                                "that name is taken: choose another, or stop that guest"});
+}
+
 tl::unexpected<Refusal> name_is_taken(const std::string& name) {
-  return refuse(Kind::kConflict, "a guest named {} already exists: stop it, or choose another name",
-                name);
+  return clash_of_names(
+      fmt::format("a guest named {} already exists: stop it, or choose another name", name));
 }
 
 // It has a fourth replica only because it has grown, so no quota has counted that.
@@ -166,8 +172,8 @@ Outcome<> Deployer::check(Deployment& deployment) const {
   if (pending_.contains(spec.name)) return name_is_taken(spec.name);
   TERCET_TRY(check_tenancy(deployment));
   if (!spec.host_name.empty() && is_taken(spec.host_name, find_replaced(deployment))) {
-    return refuse(Kind::kConflict, "a guest or a gateway has the host name {}: choose another",
-                  spec.host_name);
+    return clash_of_names(
+        fmt::format("a guest or a gateway has the host name {}: choose another", spec.host_name));
   }
   size_t own = 1, own_bytes = deployment.wasm.size(), all_bytes = own_bytes;
   for (const auto& [name, pending] : pending_) {
@@ -200,10 +206,10 @@ Outcome<SlipShares::Inheritance> Deployer::check_tenancy(const Deployment& deplo
   }
   if (!deployment.by.tenant.empty()) {
     if (tenancy_.names.is_held_from(spec.name, spec.tenant)) {
-      return refuse(Kind::kConflict, "another tenant has only just given up {}", spec.name);
+      return clash_of_names("another tenant has only just given up " + spec.name);
     }
     if (tenancy_.kept.is_held_from(spec)) {
-      return refuse(Kind::kConflict, "hosts keep another tenant's guest of that name");
+      return clash_of_names("hosts keep another tenant's guest of that name");
     }
     TERCET_TRY(tenancy_.quotas.check(spec, replaced));
   }

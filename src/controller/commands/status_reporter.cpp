@@ -61,6 +61,11 @@ GuestStatus StatusReporter::describe_without_yields(const Guest& guest) const {
   if (const std::string obstacle = seats_.obstacle(guest); !obstacle.empty()) {
     status.reason += (status.reason.empty() ? "" : "; ") + obstacle;
   }
+  if (chain_.stalled() &&
+      (status.state == GuestState::kPaused || status.state == GuestState::kRecovering)) {
+    status.reason += fmt::format("{}etcd takes no write{}, so nothing is repaired",
+                                 status.reason.empty() ? "" : "; ", chain_.why_not());
+  }
   status.suspended = guest.record.suspended;
   if (guest.record.suspended) status.reason = kept_.explain_suspension(guest);
   status.format = report.format;
@@ -149,7 +154,7 @@ Status StatusReporter::status_of_nodes(const ControllerRecord& self) const {
         [&host = id](const auto& each) { return each.second.hosts.contains(host); });
     status.hosts.push_back({record, works, state_.is_draining(id),
                             static_cast<uint32_t>(state_.guests_on(id).size() + quarantined),
-                            kept_.on(id)});
+                            kept_.on(id), state_.is_drained_by_roll(id)});
   }
   return status;
 }

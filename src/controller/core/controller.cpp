@@ -269,8 +269,9 @@ void Controller::force_recovery(const std::string& name, Done<> done, const Acto
   if (takes_command(done)) leader_->commands().force_recovery(name, std::move(done), by);
 }
 
-void Controller::drain(const HostId& host, bool draining, Done<> done, const Actor& by) {
-  if (takes_command(done)) leader_->commands().drain(host, draining, std::move(done), by);
+void Controller::drain(const HostId& host, bool draining, Done<> done, const Actor& by,
+                       bool by_roll) {
+  if (takes_command(done)) leader_->commands().drain(host, draining, std::move(done), by, by_roll);
 }
 
 void Controller::forget(const std::string& node, Done<> done, const Actor& by, bool is_forced) {

@@ -84,7 +84,8 @@ class Controller {
   void force_recovery(const std::string& name, Done<> done, const Actor& by = {});
 
   // Done once it is recorded. Status shows the host's replicas leave.
-  void drain(const HostId& host, bool draining, Done<> done, const Actor& by = {});
+  void drain(const HostId& host, bool draining, Done<> done, const Actor& by = {},
+             bool by_roll = false);
   // Declares a node that is down gone for good. If a host comes back, it comes back empty.
   // Unless `is_forced`, most of each guest's seats must be left.
   void forget(const std::string& node, Done<> done, const Actor& by = {}, bool is_forced = false);

@@ -1,6 +1,7 @@
 tercet_library(
   absl::time
   tercet::controller::core
+  tercet::controller::probes
   tercet::guest::replica
   tercet::node::assets
   tercet::node::core

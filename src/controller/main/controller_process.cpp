@@ -8,12 +8,13 @@
 #include "controller/core/controller.h"
 #include "controller/main/archive_verbs.h"
 #include "controller/main/credential_verbs.h"
-#include "controller/main/etcd_certificates.h"
-#include "controller/main/etcd_usage.h"
 #include "controller/main/guest_verbs.h"
 #include "controller/main/operator_verbs.h"
 #include "controller/main/query_verbs.h"
 #include "controller/main/views.h"
+#include "controller/probes/etcd_certificates.h"
+#include "controller/probes/etcd_health.h"
+#include "controller/probes/etcd_usage.h"
 #include "node/core/node.h"
 #include "platform/disk/folder_disk.h"
 #include "platform/os/origin_pattern.h"
@@ -77,7 +78,11 @@ void measure_cluster(node::Metrics& metrics, const api::ClusterView& status) {
 class ControllerRole final : public node::NodeRole {
  public:
   ControllerRole(node::Node& node, const ControllerProcessOptions& options)
-      : node_(node), options_(options), etcd_usage_(node), etcd_certificates_(node) {}
+      : node_(node),
+        options_(options),
+        etcd_usage_(node),
+        etcd_health_(node),
+        etcd_certificates_(node) {}
 
   Result<> start() {
     for (const std::string& domain : options_.tenant_domains) TERCET_TRY(check_host_name(domain));
@@ -133,6 +138,7 @@ class ControllerRole final : public node::NodeRole {
   node::Node& node_;
   const ControllerProcessOptions& options_;
   EtcdUsage etcd_usage_;
+  EtcdHealth etcd_health_;
   EtcdCertificates etcd_certificates_;
   std::unique_ptr<Controller> controller_;
   std::optional<ManagementApi> api_;

@@ -83,7 +83,8 @@ void ManagementApi::refuse(const node::Exchange& exchange, const Refusal& refusa
     case Refusal::Kind::kNotFound:
       return exchange.refuse(404, refusal.message);
     case Refusal::Kind::kConflict:
-      return exchange.refuse(409, words("that name is taken: choose another, or stop that guest"));
+      return exchange.refuse(409, refusal.for_tenants.empty() ? ByteView(refusal.message)
+                                                              : words(refusal.for_tenants.c_str()));
     case Refusal::Kind::kNoRoom:
       if (exchange.tenant)
         spdlog::warn("no room for a guest of {}: {}", *exchange.tenant, refusal.message);

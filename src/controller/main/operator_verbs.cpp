@@ -23,6 +23,9 @@ void serve_operator_verbs(ManagementApi& api) {
             [&](auto& call) { controller.force_recovery(call.name, call.done, call.by); });
   api.serve(verbs::kDrain,
             [&](auto& call) { controller.drain({call.name}, true, call.done, call.by); });
+  api.serve(verbs::kDrainForRoll, [&](auto& call) {
+    controller.drain({call.name}, true, call.done, call.by, /*by_roll=*/true);
+  });
   api.serve(verbs::kUndrain,
             [&](auto& call) { controller.drain({call.name}, false, call.done, call.by); });
   api.serve(verbs::kForget, [&](auto& call) { controller.forget(call.name, call.done, call.by); });

@@ -132,6 +132,7 @@ api::HostView view(const HostStatus& host) {
   api::HostView status{view_node(host.record, host.up), host.record.address, host.record.data_dir,
                        host.record.slots, host.replicas};
   for (const KeptReplica& kept : host.kept) status.kept.push_back({kept.guest.value, kept.name});
+  status.drained_by_roll = host.drained_by_roll;
   if (host.up && host.draining) status.state = host.replicas == 0 ? "drained" : "draining";
   return status;
 }

@@ -21,6 +21,8 @@ namespace {
 
 using namespace cluster;
 
+constexpr const char* kDrainByRoll = R"({"roll":true})";
+
 bool is_forgotten(const GuestRecord& record, const HostId& host) {
   return std::ranges::count(record.assignment.forgotten, host) != 0;
 }
@@ -88,7 +90,9 @@ ClusterState::ClusterState(const Context& context, const Mirror& mirror, CommitC
   format_ =
       Format{cluster_format_from(std::move(format).if_sound().value_or(FormatRecord{}).number)};
   for (const Store::Item& item : mirror.under(keys::kDrains)) {
-    draining_.insert({item.key.substr(keys::kDrains.size())});
+    const HostId host{item.key.substr(keys::kDrains.size())};
+    draining_.insert(host);
+    if (item.value == kDrainByRoll) rolled_.insert(host);
   }
   std::set<std::string> names;
   for (const std::string& prefix : {keys::kGuests, keys::kSpecs}) {
@@ -603,11 +607,13 @@ void ClusterState::set_host(const HostId& host, std::optional<HostRecord> record
   }
 }
 
-void ClusterState::set_draining(const HostId& host, bool draining, bool up) {
+void ClusterState::set_draining(const HostId& host, bool draining, bool up, bool by_roll) {
   draining_.erase(host);
   if (draining) draining_.insert(host);
-  chain_.append(
-      {{keys::kDrains + host.value, draining ? std::optional<Bytes>("{}") : std::nullopt}});
+  rolled_.erase(host);
+  if (by_roll) rolled_.insert(host);
+  chain_.append({{keys::kDrains + host.value,
+                  draining ? std::optional<Bytes>(by_roll ? kDrainByRoll : "{}") : std::nullopt}});
   set_host(host, hosts_.at(host), up);
 }
 

@@ -115,7 +115,10 @@ class ClusterState {
   // An empty record for a host that has none.
   void set_host(const HostId& host, std::optional<cluster::HostRecord> record, bool up);
   bool is_draining(const HostId& host) const { return draining_.contains(host); }
-  void set_draining(const HostId& host, bool draining, bool up);
+  bool is_drained_by_roll(const HostId& host) const {
+    return is_draining(host) && rolled_.contains(host);
+  }
+  void set_draining(const HostId& host, bool draining, bool up, bool by_roll = false);
   void forget_host(const HostId& host);
   // Its disk is this cluster's, even if this etcd has never heard of it.
   void vouch_for(const HostId& host);
@@ -165,6 +168,7 @@ class ClusterState {
   std::map<std::string, QuarantinedGuest> quarantined_;
   std::map<HostId, cluster::HostRecord> hosts_;
   std::set<HostId> draining_;
+  std::set<HostId> rolled_;  // Their last drain was a roll's.
   std::map<GatewayId, cluster::GatewayRecord> gateways_;
   std::map<GatewayId, GatewayLoad> loads_;
   std::map<std::string, std::set<GuestId>> module_users_;

@@ -28,6 +28,7 @@ struct Refusal {
 
   Kind kind = Kind::kInvalid;
   std::string message;
+  std::string for_tenants;  // In place of the message of a kConflict that tells of others.
 };
 
 template <class T = void>
@@ -142,6 +143,7 @@ struct HostStatus {
   bool draining = false;  // It is drained once it has no replicas.
   uint32_t replicas = 0;
   std::vector<KeptReplica> kept;
+  bool drained_by_roll = false;
 };
 
 struct GatewayStatus {

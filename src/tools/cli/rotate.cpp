@@ -147,8 +147,10 @@ class Rotator {
     const bool restart = rotation.restarts_etcd(step);
     const std::string holders =
         options_.subject == rotation::kAuthority && step == 1
-            ? fmt::format(" Tenants and Prometheus must come to trust {} too.",
-                          credentials_.authority().string())
+            ? fmt::format(
+                  " Before the next step, tenants and Prometheus must come to trust {} too, and so "
+                  "must the clients of any gateway that has no certificate of your own.",
+                  credentials_.authority().string())
             : "";
     const std::string copying =
         fs::exists(fs::path(options_.folder) / "machines")
@@ -166,8 +168,10 @@ class Rotator {
     if (options_.offline)
       return what + " Give every node and member of etcd its folder before it starts.";
     if (options_.subject == rotation::kCertificates) return what;
-    return fmt::format("{} Copies of {} are out of date, and so is what `tercet prometheus` wrote.",
-                       what, cluster_file().string());
+    return fmt::format(
+        "{} Copies of {} are out of date, and so is what `tercet prometheus` wrote.{}", what,
+        cluster_file().string(),
+        options_.subject == rotation::kAuthority ? " So is any client's copy of ca.crt." : "");
   }
 
   const RotateArguments& options_;

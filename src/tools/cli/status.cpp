@@ -272,6 +272,9 @@ void add_status(Command root) {
     if (!json) {
       if (!status->is_for_tenant()) {
         fmt::print("{}", fleet::summarize_status(*status));
+        const auto faults = fleet::find_etcd_faults(cluster, *status);
+        for (const std::string& fault : faults.value_or(std::vector<std::string>()))
+          fmt::print("{}\n", harmless(fault));
         print_spare_room(*status);
         if (only_summary) return {};
         fmt::print("\n");

@@ -1,7 +1,21 @@
+#include "common/base/files.h"
 #include "tools/cli/commands.h"
 #include "tools/command/common.h"
 
 namespace tercet::cli {
+namespace {
+
+// The former token ends as the new one is made, and that is told only once.
+Result<> check_can_write(const std::string& path) {
+  std::error_code ignored;
+  if (std::filesystem::is_directory(path, ignored)) return fail("{} is a folder", path);
+  const std::string trial = path + ".tercet-trial";
+  TERCET_TRY(write_private_file(trial, "\n"));
+  std::filesystem::remove(trial, ignored);
+  return {};
+}
+
+}  // namespace
 
 void add_token(Command root) {
   Command command = root.subcommand(
@@ -39,6 +53,8 @@ void add_token(Command root) {
     if (options.keep + options.revoke + options.overlap + options.end_overlap > 1) {
       return fail("give only one of --keep, --revoke, --overlap and --end-overlap");
     }
+    if (!options.out.empty() && !options.keep && !options.revoke && !options.end_overlap)
+      TERCET_TRY(check_can_write(options.out));
     if (changes_quota)
       TERCET_TRY(cluster.call(api::verbs::kSetQuota, options.tenant, options.quota));
     if (options.keep) {
@@ -65,7 +81,10 @@ void add_token(Command root) {
     if (options.out.empty()) {
       print_json(file);
     } else {
-      TERCET_TRY(file.write(options.out));
+      if (const Result<> written = file.write(options.out); !written) {
+        return fail("{}. The new token is in force, and is lost: run this again",
+                    written.error().message);
+      }
       report_done(options.json, fmt::format("Give {} to {}.", options.out, options.tenant));
     }
     return {};

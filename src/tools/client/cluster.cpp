@@ -56,6 +56,15 @@ void add_questions(std::vector<Question>& questions, const Nodes& nodes, const s
   }
 }
 
+std::vector<Question> ask_who_leads(const std::vector<std::string>& controllers,
+                                    const std::string& except = {}) {
+  std::vector<Question> questions;
+  for (const std::string& url : controllers) {
+    if (url != except) questions.push_back({verbs::kLeader.method, url + verbs::kLeader.pattern});
+  }
+  return questions;
+}
+
 // What was not chosen is left to the cluster, whose version may have other defaults.
 json::Value choices_of(const api::DeployRequest& deployment) {
   const auto usual = std::get<json::Object>(json::to_value(api::DeployRequest{}).held);
@@ -103,9 +112,7 @@ Result<Cluster> Cluster::open(ClusterFile file) {
 // again. For longer if it speaks TLS: a crowd's handshakes are served newest first.
 Result<std::string> Cluster::find_leader(Conversation& conversation) const {
   const bool uses_tls = file_.controllers.front().starts_with("https:");
-  std::vector<Question> questions;
-  for (const std::string& url : file_.controllers)
-    questions.push_back({verbs::kLeader.method, url + verbs::kLeader.pattern});
+  const std::vector<Question> questions = ask_who_leads(file_.controllers);
   const RealTime began = real_now();
   while (true) {
     const RealTime asked_at = real_now();
@@ -139,8 +146,9 @@ Result<Bytes> Cluster::ask_leader(const api::AdminRoute& route, const std::strin
     const Result<std::string> leader = find_leader(conversation);
     TERCET_TRY(leader);
     const Result<ApiResponse> answer =
-        conversation.ask({route.method, *leader + path_of(route, name), body},
-                         timeout.value_or(reading ? kNodeTimeout : kLeaderTimeout));
+        conversation.ask_until_replaced({route.method, *leader + path_of(route, name), body},
+                                        timeout.value_or(reading ? kNodeTimeout : kLeaderTimeout),
+                                        ask_who_leads(file_.controllers, *leader));
     const bool again = answer ? answer->try_again : reading;
     // An order may have waited long for its turn when its leader is replaced.
     const bool has_new_leader = answer && answer->status == kRedirect;
@@ -199,8 +207,9 @@ Result<api::GuestView> Cluster::upgrade(const std::string& name, api::UpgradeReq
     const Result<std::string> leader = find_leader(conversation);
     if (!leader && !may_be_done) return tl::unexpected(leader.error());
     const Result<ApiResponse> answer = leader.and_then([&](const std::string& url) {
-      return conversation.ask({verbs::kUpgrade.method, url + path_of(verbs::kUpgrade, name), body},
-                              kLeaderTimeout);
+      return conversation.ask_until_replaced(
+          {verbs::kUpgrade.method, url + path_of(verbs::kUpgrade, name), body}, kLeaderTimeout,
+          ask_who_leads(file_.controllers, url));
     });
     const bool is_unknown = !answer || answer->status == kOutcomeUnknown;
     const bool again = is_unknown || answer->try_again;

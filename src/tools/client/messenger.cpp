@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 #include <unistd.h>
+#include "common/base/clock.h"
 
 #include "cluster/api/tokens.h"
 #include "common/base/json.h"
@@ -71,6 +72,29 @@ Bytes Conversation::headers_for(const Question& question) const {
 
 Result<ApiResponse> Conversation::ask(const Question& question, Duration timeout) {
   return std::move(ask_all({question}, timeout).front());
+}
+
+Result<ApiResponse> Conversation::ask_until_replaced(const Question& question, Duration timeout,
+                                                     const std::vector<Question>& to_rivals) {
+  constexpr Duration kPeriod = 5s;
+  bool has_rival = false, has_given_up = false;
+  Lifetime waiting;
+  std::unique_ptr<Timer> timer;
+  timer = loop_->make_timer([&] {
+    has_given_up = has_rival;
+    if (has_given_up) return loop_->stop();
+    timer->set(loop_->now() + kPeriod);
+    for (const Question& probe : to_rivals) {
+      client_->send({probe.method, probe.url, headers_for(probe)}, kPeriod,
+                    waiting.guard([&](const Result<Response>& response) {
+                      has_rival |= response && response->status / 100 == 2;
+                    }));
+    }
+  });
+  timer->set(real_now() + kPeriod);
+  Result<ApiResponse> answer = ask(question, timeout);
+  if (answer || !has_given_up) return answer;
+  return fail("no answer from {}, and another controller leads now", question.url);
 }
 
 std::vector<Result<ApiResponse>> Conversation::ask_all(const std::vector<Question>& questions,

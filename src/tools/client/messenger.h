@@ -46,6 +46,10 @@ class Conversation {
   ~Conversation();
 
   Result<ApiResponse> ask(const Question& question, Duration timeout);
+  // The same, but meanwhile it puts `to_rivals` every few seconds. It gives up a little after one
+  // of those has succeeded.
+  Result<ApiResponse> ask_until_replaced(const Question& question, Duration timeout,
+                                         const std::vector<Question>& to_rivals);
 
   // Asks side by side. With `first_success`, stops waiting for the others after one succeeds.
   std::vector<Result<ApiResponse>> ask_all(const std::vector<Question>& questions, Duration timeout,

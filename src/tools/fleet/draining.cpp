@@ -45,7 +45,7 @@ Result<> await_drained(const client::Cluster& cluster, const std::vector<std::st
   for (bool is_committed = false;; std::this_thread::sleep_for(100ms)) {
     const Result<api::ClusterView> status = cluster.status();
     TERCET_TRY(status);
-    std::string drained;
+    const api::HostView* drained = nullptr;
     std::vector<std::string> occupied;
     uint32_t replicas = 0;
     for (const std::string& id : hosts) {
@@ -58,7 +58,7 @@ Result<> await_drained(const client::Cluster& cluster, const std::vector<std::st
             id);
       }
       const api::HostView& host = *found;
-      if (host.state == "drained") drained = host.id;
+      if (host.state == "drained") drained = &host;
       if (host.replicas > 0) occupied.push_back(host.id);
       if (host.replicas == 0) TERCET_TRY(check_kept_replicas(*status, host));
       replicas += host.replicas;
@@ -66,8 +66,9 @@ Result<> await_drained(const client::Cluster& cluster, const std::vector<std::st
     if (replicas == 0) {
       // The status is ahead of etcd, and so of the gateways. An order is answered only when all
       // that was decided before it is committed. After that the status must still say the same.
-      if (drained.empty() || std::exchange(is_committed, true)) return {};
-      TERCET_TRY(cluster.call(api::verbs::kDrain, drained));
+      if (!drained || std::exchange(is_committed, true)) return {};
+      TERCET_TRY(cluster.call(
+          drained->drained_by_roll ? api::verbs::kDrainForRoll : api::verbs::kDrain, drained->id));
       continue;
     }
     is_committed = false;

@@ -11,6 +11,7 @@
 #include "cluster/records/records.h"
 #include "common/base/clock.h"
 #include "tools/fleet/draining.h"
+#include "tools/fleet/status_summary.h"
 
 namespace tercet::fleet {
 namespace {
@@ -32,11 +33,9 @@ Result<> check_whole(const client::Cluster& cluster) {
     if (guest.archive.behind.empty()) continue;
     return fail("the archiver {} is behind {}", guest.archive.behind.front(), guest.name);
   }
-  const auto members = cluster.call(api::verbs::kEtcdCredentials);
-  TERCET_TRY(members);
-  for (const api::EtcdCredentialsView& member : *members) {
-    if (!member.fault.empty()) return fail("etcd at {}: {}", member.endpoint, member.fault);
-  }
+  const auto faults = find_etcd_faults(cluster, *status);
+  TERCET_TRY(faults);
+  if (!faults->empty()) return fail("{}", faults->front());
   return {};
 }
 
@@ -82,7 +81,7 @@ class MachineRestart {
     if (plan_.skip_drain) return {};
     for (const api::HostView& host : own_.hosts) {
       to_empty_.push_back(host.id);
-      if (host.state == "up") to_drain_.push_back(host.id);
+      if (host.state == "up" || host.drained_by_roll) to_drain_.push_back(host.id);
     }
     return {};
   }
@@ -113,7 +112,10 @@ class MachineRestart {
 
   Result<> drain_and_restart() const {
     if (!to_empty_.empty()) plan_.on_progress(fmt::format("Draining {}.", machine_));
-    TERCET_TRY(set_draining(cluster_, to_drain_, true));
+    for (const std::string& host : to_drain_) {
+      TERCET_TRY(cluster_.call(
+          has_current_leader(own_) ? api::verbs::kDrainForRoll : api::verbs::kDrain, host));
+    }
     TERCET_TRY(await_drained(cluster_, to_empty_, plan_.patience));
     TERCET_TRY(await_whole());
     const Result<Incarnations> before = incarnations();

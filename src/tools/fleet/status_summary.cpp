@@ -105,6 +105,13 @@ std::string describe_controllers(const api::ClusterView& status) {
          (leader == status.controllers.end() ? "" : "; " + leader->id + " leads");
 }
 
+std::string describe_silence(const api::ClusterView& status) {
+  constexpr double kLongestUsualMs = 2000;
+  if (status.etcd_silence_ms < kLongestUsualMs) return "";
+  return fmt::format("no write for {:.0f} s, so nothing is repaired",
+                     status.etcd_silence_ms / 1000);
+}
+
 std::string describe_records(const api::ClusterView& status) {
   size_t kept = 0;
   for (const api::HostView& host : status.hosts) kept += host.kept.size();
@@ -118,6 +125,26 @@ std::string describe_records(const api::ClusterView& status) {
 bool lacks_archivers(const api::ClusterView& status, const api::GuestView& guest) {
   return guest.archive.archivers.empty() && guest.state != "quarantined" &&
          !(status.archivers.empty() && guest.archive.behind.empty());
+}
+
+bool has_current_leader(const api::ClusterView& status) {
+  return std::ranges::any_of(status.controllers, [](const api::ControllerView& controller) {
+    return controller.leader && controller.newest_format >= number_of(Format::kFifth);
+  });
+}
+
+Result<std::vector<std::string>> find_etcd_faults(const client::Cluster& cluster,
+                                                  const api::ClusterView& status) {
+  const auto list_faults = [](const auto& members) {
+    Phrases faults;
+    for (const auto& member : members) {
+      if (!member.fault.empty())
+        faults.push_back(fmt::format("etcd at {}: {}", member.endpoint, member.fault));
+    }
+    return faults;
+  };
+  return has_current_leader(status) ? cluster.call(api::verbs::kEtcdHealth).map(list_faults)
+                                    : cluster.call(api::verbs::kEtcdCredentials).map(list_faults);
 }
 
 std::string summarize_status(const api::ClusterView& status) {
@@ -139,6 +166,7 @@ std::string summarize_status(const api::ClusterView& status) {
       {"Gateways:", status.gateways.empty() ? "none" : count_states(status.gateways, "up")},
       {"Archivers:", count_states(status.archivers, "up")},
       {"Controllers:", describe_controllers(status)},
+      {"etcd:", describe_silence(status)},
       {"etcd:", describe_records(status)},
       {"Down:", name_nodes(all_nodes(status), is_down)},
       {"Draining:", name_nodes({status.hosts.begin(), status.hosts.end()}, drains)},

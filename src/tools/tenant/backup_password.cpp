@@ -47,6 +47,7 @@ Result<> BackupPassword::read() {
   const Result<Bytes> text = read_secret(file_);
   TERCET_TRY(text);
   password_ = api::first_line_of(*text);
+  undecoded_ = text->substr(0, text->find_first_of("\r\n"));
   if (password_.empty()) return fail("{} holds no password", file_);
   return {};
 }
@@ -75,13 +76,15 @@ Result<Bytes> BackupPassword::decrypt(Bytes file) const {
   if (file.size() < kEncryptedMagic.size() + sizeof header) return fail("that backup is cut off");
   std::memcpy(&header, file.data() + kEncryptedMagic.size(), sizeof header);
   file.erase(0, kEncryptedMagic.size() + sizeof header);
-  const Result<BackupKey> key = derive_backup_key(password_, header);
-  TERCET_TRY(key);
   auto* const bytes = reinterpret_cast<unsigned char*>(file.data());
-  if (crypto_secretbox_open_detached(bytes, bytes, header.mac.data(), file.size(),
-                                     header.nonce.data(), key->data()) != 0)
-    return fail("the password is wrong, or that backup is damaged or cut off");
-  return file;
+  for (const std::string* password : {&password_, &undecoded_}) {
+    const Result<BackupKey> key = derive_backup_key(*password, header);
+    TERCET_TRY(key);
+    if (crypto_secretbox_open_detached(bytes, bytes, header.mac.data(), file.size(),
+                                       header.nonce.data(), key->data()) == 0)
+      return file;
+  }
+  return fail("the password is wrong, or that backup is damaged or cut off");
 }
 
 }  // namespace tercet::cli

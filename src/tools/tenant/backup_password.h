@@ -22,6 +22,7 @@ class BackupPassword {
  private:
   std::string file_;
   std::string password_;
+  std::string undecoded_;  // Release 0.2.0 encrypted under the very bytes of a file in UTF-16.
 };
 
 }  // namespace tercet::cli

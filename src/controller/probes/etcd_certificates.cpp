@@ -1,4 +1,4 @@
-#include "controller/main/etcd_certificates.h"
+#include "controller/probes/etcd_certificates.h"
 
 #include "cluster/api/verbs.h"
 

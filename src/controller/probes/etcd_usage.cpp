@@ -1,4 +1,4 @@
-#include "controller/main/etcd_usage.h"
+#include "controller/probes/etcd_usage.h"
 
 #include "cluster/api/verbs.h"
 

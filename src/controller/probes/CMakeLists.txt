@@ -1,0 +1,1 @@
+tercet_library(tercet::node::core)
