@@ -295,7 +295,8 @@ class ByHand(RotationTest):
         cluster = self.cluster
         cluster.deploy("shop")
         self.start_callers(["shop"])
-        self.assertTrue(self.step()["restart_etcd"])
+        self.assertTrue((step := self.step())["restart_etcd"])
+        self.assertIn("so must the clients", step["done"])
         self.assertRefused(self.rotate("token", folder=self.own, check=False), "under way")
         self.copy("h1", "h2", "g1", "c1", "a1", "e1")
         self.assertAwaits("h3", "e1")

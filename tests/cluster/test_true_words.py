@@ -6,7 +6,7 @@ import signal
 import time
 
 from harness import ClusterTest, tercet, wait_until, wasm
-from test_rolling_upgrade import LAST_RELEASE
+from test_rolling_upgrade import FORMAT4_RELEASE, LAST_RELEASE
 
 
 class Etcd(ClusterTest):
@@ -88,6 +88,15 @@ class Commands(ClusterTest):
             password.write_bytes(f"\ufeff{text}".encode(second))
             cluster.run("restore", "shop", backup, "--password-file", password)
             backup.unlink()
+
+    def test_a_backup_that_the_last_release_made_under_utf16_opens_with_that_file(self):
+        cluster = self.start(nodes_build=FORMAT4_RELEASE, hosts=3)
+        password, backup = cluster.folder / "password", cluster.folder / "backup"
+        password.write_text("seven green doors\r\n", encoding="utf-16")
+        cluster.deploy("shop")
+        tercet("stop", "shop", "--yes", "--backup", backup, "--password-file", password, "--cluster", cluster.file,
+               program=FORMAT4_RELEASE / "tercet")
+        cluster.run("restore", "shop", backup, "--password-file", password)
 
     def test_a_token_that_cannot_be_written_leaves_the_former_in_force(self):
         cluster = self.start(hosts=3)

@@ -1,5 +1,6 @@
 """The Debian package holds a program that runs from there, and units that systemd accepts."""
 
+import fnmatch
 import json
 import os
 import pathlib
@@ -183,6 +184,13 @@ class Package(unittest.TestCase):
             [tercet, "status", *cluster], capture_output=True, text=True).stdout))
         run(tercet, "bench", *cluster, "--guests=1", "--rate=100", "--warmup=0", "--duration=500ms",
             "--module-kib=10")
+
+    def test_the_manuals_rolls_restart_every_kind_of_unit(self):
+        project = pathlib.Path(__file__).parents[2]
+        units = [path.name.replace("@", "@n1") for path in project.glob("packaging/systemd/*@.service")]
+        for page in ("operations.md", "rolling-upgrades.md"):
+            pattern = re.search(r"tercet roll.*systemctl restart\W+([\w@*.-]+)", (project / "docs" / page).read_text())[1]
+            self.assertEqual(fnmatch.filter(units, pattern), units)
 
     def test_etcd_can_read_its_keys_where_the_manual_puts_them(self):
         """Only root can run etcd as its own user. Others close /etc/tercet to themselves."""

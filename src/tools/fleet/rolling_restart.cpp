@@ -72,6 +72,7 @@ class MachineRestart {
   Result<> find_nodes() {
     Result<api::ClusterView> status = cluster_.status();
     TERCET_TRY(status);
+    if (has_current_leader(*status)) drain_ = api::verbs::kDrainForRoll;
     own_ = std::move(*status);
     const auto is_elsewhere = [&](const api::NodeView& node) { return node.machine != machine_; };
     std::erase_if(own_.hosts, is_elsewhere);
@@ -112,10 +113,7 @@ class MachineRestart {
 
   Result<> drain_and_restart() const {
     if (!to_empty_.empty()) plan_.on_progress(fmt::format("Draining {}.", machine_));
-    for (const std::string& host : to_drain_) {
-      TERCET_TRY(cluster_.call(
-          has_current_leader(own_) ? api::verbs::kDrainForRoll : api::verbs::kDrain, host));
-    }
+    for (const std::string& host : to_drain_) TERCET_TRY(cluster_.call(drain_, host));
     TERCET_TRY(await_drained(cluster_, to_empty_, plan_.patience));
     TERCET_TRY(await_whole());
     const Result<Incarnations> before = incarnations();
@@ -133,6 +131,7 @@ class MachineRestart {
   api::ClusterView own_;  // With only this machine's nodes.
   std::vector<std::string> to_empty_;
   std::vector<std::string> to_drain_;
+  api::ApiVerb<api::NoBody> drain_ = api::verbs::kDrain;
 };
 
 }  // namespace
