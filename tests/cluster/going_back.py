@@ -32,5 +32,10 @@ class GoingBack(ShopTest):
         self.assertTrue(done.stdout, done.stderr)
         return json.loads(done.stdout)["guests"]
 
+    def await_remembered(self, key):
+        """No command waits for a controller's own disk."""
+        file = self.cluster.folder / "controllers/c1/lasting"
+        wait_until(f"c1 has saved {key}", lambda: key.encode() in file.read_bytes())
+
     def await_reason(self, name, words):
         wait_until(f"the status says {words}", lambda: words in self.cluster.guest(name)["reason"])

@@ -41,6 +41,7 @@ class Withdrawn(GoingBack):
         cluster.run("token", "ann", "--out", cluster.folder / "fresh-ann.json")
         cluster.run("token", "bob", "--revoke")
         cluster.run("revoke", "stolen", "--force")
+        self.await_remembered("revoked/stolen")
         # A call leaves only once the archiver has synced.
         self.assertEqual(self.ask("/charge", self.kept.origin).status, 200)
 

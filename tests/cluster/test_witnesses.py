@@ -35,6 +35,7 @@ class Witnesses(GoingBack):
     def stop_unheard(self):
         self.cluster.kill("h1", "h2", "h3")
         self.cluster.run("stop", "shop", "--yes", "--force")
+        self.await_remembered("stopped/")
 
     def assert_rebuild_refuses(self, words, *flags):
         [guest] = self.rebuild(*flags)

@@ -174,6 +174,8 @@ class Description(ClusterTest):
         self.call("rebuild", 200, {"dry_run": True, "lost": [], "force": [], "guest": ""})
         self.call("restoreSite", 404)
         self.call("restoreFromArchive", 404, {"succession": 0, "replace": False, "force": False, "until": 1}, guest="unknown")
+        self.call("getEtcdHealth", 200)
+        self.call("drainHostForRoll", 204, host="h7")
         self.call("drainHost", 204, host="h7")
         self.call("undrainHost", 204, host="h7")
         self.call("forgetNode", 409, id="h7")

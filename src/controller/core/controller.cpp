@@ -89,6 +89,7 @@ void Controller::follow(const std::vector<Store::Item>& changes) {
       detector_.enrol(role, item.key.substr(prefix.size()), incarnation_in(role, item));
     }
   }
+  lasting_.tick();
   if (leader_) leader_->follow(changes);
 }
 

@@ -146,6 +146,7 @@ class ANamesake : public Rebuild {
     wait(5s);
     world.etcd.restore(empty);
     start_cluster(7, 1, 1);
+    ASSERT_TRUE(rebuild().empty());  // Or nothing could be deployed.
   }
   // It puts the module into etcd.
   void deploy_carrier() { ASSERT_TRUE(deploy("carrier", {{"h1"}, {"h4"}, {"h7"}})); }
