@@ -252,14 +252,24 @@ TEST_F(AForcedRecoveryThatNoDiskHeardOf, DoesNotSuspendTheGuestWhenAControllerCo
   EXPECT_FALSE(is_suspended());
 }
 
-TEST_F(AForcedRecoveryThatNoDiskHeardOf, SuspendsTheGuestIfAFollowerRemembersItAndASeatIsLost) {
+TEST_F(AForcedRecoveryThatNoDiskHeardOf, GetsTheGuestRefusedIfAFollowerRemembersItAndASeatIsLost) {
   kill("c1");
   start_controller("c2");
   ASSERT_EQ(leader_id(), "c2");
   start_controller("c1");
   wait(3s);
   hosts.at("h3").holdings.clear();
+  EXPECT_THAT(rebuild({.lost = {{"h3"}}}).at(0).reason, HasSubstr("was once forced"));
+}
+
+TEST_F(AForcedRecoveryThatNoDiskHeardOf, SuspendsTheGuestIfSuchAFollowerComesAfterTheRebuild) {
+  kill("c1");
+  start_controller("c2");
+  ASSERT_EQ(leader_id(), "c2");
+  wait(3s);
+  hosts.at("h3").holdings.clear();
   ASSERT_EQ(rebuild({.lost = {{"h3"}}}).at(0).kind, Verdict::kRebuilt);
+  start_controller("c1");
   EXPECT_TRUE(is_suspended());
 }
 
