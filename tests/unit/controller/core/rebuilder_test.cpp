@@ -264,6 +264,7 @@ TEST_F(AForcedRecoveryThatNoDiskHeardOf, GetsTheGuestRefusedIfAFollowerRemembers
 
 TEST_F(AForcedRecoveryThatNoDiskHeardOf, SuspendsTheGuestIfSuchAFollowerComesAfterTheRebuild) {
   kill("c1");
+  world.etcd.commit({.writes = {{cluster::keys::kRecalled + "c1"}}});  // As if it had been down.
   start_controller("c2");
   ASSERT_EQ(leader_id(), "c2");
   wait(3s);
