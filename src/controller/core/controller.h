@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 
+#include "cluster/membership/lineage_memory.h"
 #include "cluster/membership/mirror.h"
 #include "cluster/membership/uplink.h"
 #include "controller/commands/hold_change.h"
@@ -16,7 +17,6 @@
 #include "controller/core/election.h"
 #include "controller/state/failure_detector.h"
 #include "controller/state/lasting_memory.h"
-#include "controller/state/lineage_memory.h"
 #include "controller/state/requests.h"
 
 namespace tercet::controller {
@@ -84,7 +84,8 @@ class Controller {
   void force_recovery(const std::string& name, Done<> done, const Actor& by = {});
 
   // Done once it is recorded. Status shows the host's replicas leave.
-  void drain(const HostId& host, bool draining, Done<> done, const Actor& by = {});
+  void drain(const HostId& host, bool draining, Done<> done, const Actor& by = {},
+             bool by_roll = false);
   // Declares a node that is down gone for good. If a host comes back, it comes back empty.
   // Unless `is_forced`, most of each guest's seats must be left.
   void forget(const std::string& node, Done<> done, const Actor& by = {}, bool is_forced = false);
@@ -134,7 +135,7 @@ class Controller {
   cluster::StoreProxy proxy_;
   FailureDetector detector_;
   cluster::Mirror mirror_;
-  LineageMemory memory_;
+  cluster::LineageMemory memory_;
   LastingMemory lasting_;
   HouseCheck house_check_ = [](GuestSpec&, const GuestSpec*) { return Outcome<>(); };
   bool is_fit_ = true;

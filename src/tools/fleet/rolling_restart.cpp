@@ -11,6 +11,7 @@
 #include "cluster/records/records.h"
 #include "common/base/clock.h"
 #include "tools/fleet/draining.h"
+#include "tools/fleet/status_summary.h"
 
 namespace tercet::fleet {
 namespace {
@@ -32,11 +33,9 @@ Result<> check_whole(const client::Cluster& cluster) {
     if (guest.archive.behind.empty()) continue;
     return fail("the archiver {} is behind {}", guest.archive.behind.front(), guest.name);
   }
-  const auto members = cluster.call(api::verbs::kEtcdCredentials);
-  TERCET_TRY(members);
-  for (const api::EtcdCredentialsView& member : *members) {
-    if (!member.fault.empty()) return fail("etcd at {}: {}", member.endpoint, member.fault);
-  }
+  const auto faults = find_etcd_faults(cluster, *status);
+  TERCET_TRY(faults);
+  if (!faults->empty()) return fail("{}", faults->front());
   return {};
 }
 
@@ -73,6 +72,7 @@ class MachineRestart {
   Result<> find_nodes() {
     Result<api::ClusterView> status = cluster_.status();
     TERCET_TRY(status);
+    if (has_current_leader(*status)) drain_ = api::verbs::kDrainForRoll;
     own_ = std::move(*status);
     const auto is_elsewhere = [&](const api::NodeView& node) { return node.machine != machine_; };
     std::erase_if(own_.hosts, is_elsewhere);
@@ -82,7 +82,7 @@ class MachineRestart {
     if (plan_.skip_drain) return {};
     for (const api::HostView& host : own_.hosts) {
       to_empty_.push_back(host.id);
-      if (host.state == "up") to_drain_.push_back(host.id);
+      if (host.state == "up" || host.drained_by_roll) to_drain_.push_back(host.id);
     }
     return {};
   }
@@ -113,7 +113,7 @@ class MachineRestart {
 
   Result<> drain_and_restart() const {
     if (!to_empty_.empty()) plan_.on_progress(fmt::format("Draining {}.", machine_));
-    TERCET_TRY(set_draining(cluster_, to_drain_, true));
+    for (const std::string& host : to_drain_) TERCET_TRY(cluster_.call(drain_, host));
     TERCET_TRY(await_drained(cluster_, to_empty_, plan_.patience));
     TERCET_TRY(await_whole());
     const Result<Incarnations> before = incarnations();
@@ -131,6 +131,7 @@ class MachineRestart {
   api::ClusterView own_;  // With only this machine's nodes.
   std::vector<std::string> to_empty_;
   std::vector<std::string> to_drain_;
+  api::ApiVerb<api::NoBody> drain_ = api::verbs::kDrain;
 };
 
 }  // namespace
