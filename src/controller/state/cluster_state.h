@@ -65,6 +65,9 @@ class ClusterState {
   // `note` may amend the step that writes a guest's settings. `before` is null for a new guest.
   using OnNewSettings = std::function<void(const GuestSpec* before, const cluster::GuestRecord&)>;
   void on_new_settings(OnNewSettings note) { note_new_settings_ = std::move(note); }
+  // Likewise for the step that removes a guest.
+  using OnRemoval = std::function<void(const cluster::GuestRecord&)>;
+  void on_removal(OnRemoval note) { note_removal_ = std::move(note); }
   // True if that is the key of the guest's environment, and it lacked it.
   bool take_env_key(GuestId id, ByteView key);
   void choose_gateway(GuestId id, const GatewayId& gateway);
@@ -112,7 +115,10 @@ class ClusterState {
   // An empty record for a host that has none.
   void set_host(const HostId& host, std::optional<cluster::HostRecord> record, bool up);
   bool is_draining(const HostId& host) const { return draining_.contains(host); }
-  void set_draining(const HostId& host, bool draining, bool up);
+  bool is_drained_by_roll(const HostId& host) const {
+    return is_draining(host) && rolled_.contains(host);
+  }
+  void set_draining(const HostId& host, bool draining, bool up, bool by_roll = false);
   void forget_host(const HostId& host);
   // Its disk is this cluster's, even if this etcd has never heard of it.
   void vouch_for(const HostId& host);
@@ -153,6 +159,7 @@ class ClusterState {
   Format format_;
   std::function<void(GuestSpec&, Assignment&)> amend_new_guest_ = [](auto&, auto&) {};
   OnNewSettings note_new_settings_ = [](auto*, auto&) {};
+  OnRemoval note_removal_ = [](auto&) {};
   std::map<GuestId, Guest> guests_;
   std::map<std::string, GuestId> names_;
   std::map<Tenant, std::set<GuestId>> by_tenant_;
@@ -161,6 +168,7 @@ class ClusterState {
   std::map<std::string, QuarantinedGuest> quarantined_;
   std::map<HostId, cluster::HostRecord> hosts_;
   std::set<HostId> draining_;
+  std::set<HostId> rolled_;  // Their last drain was a roll's.
   std::map<GatewayId, cluster::GatewayRecord> gateways_;
   std::map<GatewayId, GatewayLoad> loads_;
   std::map<std::string, std::set<GuestId>> module_users_;
