@@ -225,5 +225,4 @@ add_test(NAME sim.same-seeds-same-runs
                          test "$one" = "$two"]] $<TARGET_FILE:simulate>)
 
 # See journal/bugs/two-seeds-in-two-hundred-thousand.md.
-tercet_open_bug(learner-stuck-at-an-undone-upgrade "every client to be answered"
-                --first 94016211 --seeds 1)
+add_test(NAME sim.learner-at-an-undone-upgrade COMMAND simulate --first 94016211 --seeds 1)

@@ -12,6 +12,7 @@
 #include <optional>
 
 #include "common/base/time.h"
+#include "common/spec/replica_memory.h"
 #include "guest/cold/page_file.h"
 
 namespace tercet::host {
@@ -35,8 +36,7 @@ class ColdBudget {
   // Whether the guest must not run now. `is_storing` says that a snapshot is on its way to the
   // disk.
   bool holds_guest(const Usage& usage, bool is_storing, RealTime now) {
-    const bool is_full = has_quota() && usage.used > quota_ / 16 * 21;
-    if (!is_full || !(is_storing || usage.is_collecting)) {
+    if (!is_full(usage) || !(is_storing || usage.is_collecting)) {
       held_since_.reset();
       return false;
     }
@@ -47,6 +47,12 @@ class ColdBudget {
  private:
   // A snapshot is agreed only by seats that have caught up, so all of them might wait for ever.
   static constexpr Duration kLongestHold = 5s;
+
+  // A checkpoint writes out the cache, even while the guest waits.
+  bool is_full(const Usage& usage) const {
+    const uint64_t margin = std::max<uint64_t>(ReplicaMemory::kColdCache, quota_ / 8);
+    return is_tight(usage) && usage.used + margin > quota_ / 2 * 3;
+  }
 
   uint64_t quota_ = 0;
   uint64_t written_at_snapshot_ = 0;
