@@ -35,15 +35,13 @@ A tester measured a seat with 67 MB parked. The mend about doubles what it takes
 | its disk | 244 MiB | 501 MiB |
 | its memory after a restart | 161 MiB | 390 MiB |
 
-## Open: a snapshot before any input waited
+## Since mended: a snapshot before any input waited
 
 The two seats may store a snapshot after the third has gone down, and before any input waits. A backup does that, and so does the snapshot that follows any activity within 30 s, or a new guest's first.
 The seats then see no sign that the third is down, and keep nothing of what they cut. After a change of gateway, nobody has a log that the third can follow. Two lost disks then need a forced recovery, which loses the parked inputs.
 So it was at 9f02c04a, even with no change of gateway.
 
-**Not tried**, for lack of time. The gateway would have to tell the seats that one is down, and they would keep their logs through every pause, at the cost above.
-
-`TwoSeatsLost.OpenBugLoseNothingThatWasParkedThoughASnapshotCameBeforeAnyWaited` is expected to fail. It also checks that a forced recovery works.
+[The mend](forced-recovery-drops-inputs-that-a-gateway-has.md) came with format 5.
 
 ## Open: a very long pause
 
@@ -53,6 +51,6 @@ The two lost disks still cost the parked inputs once the guest's timers have mad
 **Tried.** The gateway recalled what was parked, and parked no more, once its `SpareLog` was three quarters full. In the test below it was then not stranded.
 But the guest stopped after about 30,000 entries, for the rest of the pause, and a snapshot that was ordered then was not stored in 60 s, so no backup could have been made.
 That breaks [a promise](../../docs/guarantees.md#5-a-replica-down-costs-a-pause-never-the-median) after one fault, to save inputs after three, so it was not kept.
-A bounded log cannot cover a pause of any length. A mend would have to give the gateway a snapshot, or have a forced recovery seal the parked inputs anew. Neither was built.
+A bounded log cannot cover a pause of any length. A mend would have to give the gateway a snapshot, or have a forced recovery seal the parked inputs anew. The second [has since been built](forced-recovery-drops-inputs-that-a-gateway-has.md).
 
 `SpareLogTest.*` has the bounds. `TwoSeatsLostInAVeryLongPause.OpenBug*` is expected to fail. It also checks that the gateway then says that it is stranded, and that a forced recovery works.

@@ -16,8 +16,8 @@ Seed 92011960, with `--large --zones`. A gateway was cut off with the two of fou
 
 The audit of releases already read the trace's `ZoneMates`. The audit of deliveries now does too, and excuses only that pair. A batch that the gateway says is saved, or acknowledges, still counts as saved.
 
-## Still open: a learner stuck at an undone upgrade
+## A learner stuck at an undone upgrade
 
 The second sweep, of new seeds on the mended code, failed seed 94016211. A learner's disk hung while an upgrade was ordered and undone. It then got a snapshot from before that upgrade, replayed up to the upgrade's entry, and stayed there. A seat had been destroyed meanwhile, and there was no other host to try, so the guest stayed paused.
 
-By reading, it waits for the undone upgrade's module, which the other hosts have deleted. A replica that lacks a module which its record no longer names should fetch a later snapshot instead. That touches the rebuild's protocol, so it was left for after the release. The test is `sim.open-bug.learner-stuck-at-an-undone-upgrade`.
+By reading, it waits for the undone upgrade's module, which the other hosts have deleted. A replica that lacks a module which its record no longer names should fetch a later snapshot instead. That touches the rebuild's protocol, so it was left for after the release. It [has since been mended](undone-upgrade-strands-a-fourth-replica.md).
