@@ -1130,6 +1130,7 @@ components:
         slowed: {type: boolean, description: "Its work has taken longer than its clock says, so its speed is cut for now."}
         awaits_review: {type: boolean, description: "It takes no request, and its calls are held."}
         secrets: {type: array, items: {$ref: "#/components/schemas/Secret"}}
+        instance: {type: string, description: Tells it from other guests that have had its name.}
 
     Guest:
       type: object
@@ -1150,6 +1151,7 @@ components:
         slowed: {type: boolean, description: "Its work has taken longer than its clock says, so its speed is cut for now."}
         awaits_review: {type: boolean, description: "It takes no request, and its calls are held."}
         secrets: {type: array, items: {$ref: "#/components/schemas/Secret"}}
+        instance: {type: string, description: Tells it from other guests that have had its name.}
         id: {type: integer}
         gateway: {type: string}
         displaced: {type: boolean, description: "Its tenant has a dedicated gateway, but it is on a shared one."}

@@ -3,7 +3,8 @@ add_subdirectory(guests)
 
 add_library(calendar_ahead MODULE EXCLUDE_FROM_ALL calendar_ahead.c)
 add_library(slow_reads MODULE EXCLUDE_FROM_ALL slow_reads.c)
-add_dependencies(tests calendar_ahead slow_reads)
+add_library(small_disk MODULE EXCLUDE_FROM_ALL small_disk.c)
+add_dependencies(tests calendar_ahead slow_reads small_disk)
 
 # They stand for the releases of formats 3 and 4: they neither read nor write a later one.
 tercet_program(last_release ${PROJECT_BINARY_DIR}/last-release EXCLUDE_FROM_ALL

@@ -156,6 +156,16 @@ class Backups(ClusterTest):
         self.assertEqual(sorted(len(list(guest.glob("*.backup"))) for guest in folder.iterdir()), [1, 2, 2])
         self.assertTrue(of_stopped.exists())
 
+    def test_a_tenants_new_guest_pushes_out_no_backup_of_its_namesake(self):
+        folder, as_ann = self.cluster.folder / "anns", self.cluster.folder / "namesakes.json"
+        self.cluster.run("token", "namesakes", "--out", as_ann)
+        for count in (1, 2):
+            self.cluster.deploy("twice", "probe", "--tenant=namesakes")
+            for _ in range(2):
+                tercet("backup", "--all", folder, "--keep=1", "--cluster", as_ann)
+            self.cluster.run("stop", "twice", "--yes")
+            self.assertEqual(len(list(folder.glob("*/*.backup"))), count)
+
     def test_a_guest_that_takes_a_name_during_a_round_pushes_out_no_backup(self):
         folder = self.cluster.folder / "round"
         for name in ("first", "shop"):

@@ -43,6 +43,27 @@ class IncompleteSets(TillTest):
         wait_until("it has them", lambda: cluster.guest("till")["archive"]["archivers"] == ["a1", "a2", "(missing)"])
 
 
+class AfterARebuild(TillTest):
+    def test_a_new_guest_is_not_stopped_before_the_archiver_is_back(self):
+        cluster = self.start(hosts=9, archivers=1)
+        cluster.deploy("old")
+        self.await_archived()
+        with faults.cut_off(cluster, "a1"):
+            cluster.kill("e1")
+            shutil.rmtree(cluster.folder / "etcd")
+            (cluster.folder / "etcd").mkdir(mode=0o700)
+            cluster.run("rebuild", "--dir", cluster.folder)
+            cluster.deploy("till")
+            cluster.deploy("anns", "payments", "--tenant=ann")
+            self.assertEqual(self.pay(), 1)
+            for stop in [self.begin("stop", name, "--yes") for name in ("till", "anns")]:
+                self.assertIn("archivers lack", stop.communicate()[0])
+        self.await_archived()
+        cluster.run("stop", "till", "--yes")
+        cluster.run("restore", "till", "--from-archive")
+        self.assertEqual(self.pay(), 2)
+
+
 class Stops(TillTest):
     def setUp(self):
         self.start(hosts=3, gateways=1, archivers=1).deploy("till")

@@ -40,6 +40,11 @@ Result<std::unique_ptr<Archiver>> Archiver::open(cluster::Context context,
         "guests that run",
         store.error().message);
   }
+  if ((*store)->was_damaged()) {
+    context.log(
+        "the journal is damaged, so this archiver vouches for a guest only once it has fetched it "
+        "again");
+  }
   std::unique_ptr<Archiver> archiver(
       new Archiver(std::move(context), self.id, std::move(*store), std::move(options)));
   auto listener = archiver->context_.network.listen(
@@ -78,7 +83,8 @@ void Archiver::on_message(Connections::iterator connection, const SharedBytes& m
   const auto hello = decode<ArchiverHello>(message);
   const bool is_first = !std::exchange(connection->has_asked, true);
   const bool stays = hello && hello->to == id_ &&
-                     (is_first || std::holds_alternative<AskHealth>(hello->purpose)) &&
+                     (is_first || std::holds_alternative<AskHealth>(hello->purpose) ||
+                      std::holds_alternative<AskRoom>(hello->purpose)) &&
                      greet(connection, *hello);
   if (!stays) connections_.erase(connection);
 }
@@ -95,27 +101,29 @@ bool Archiver::greet(Connections::iterator connection, const ArchiverHello& hell
   }
   if (!connection->link->peer_may_be(any_node(Role::kController)) || !ready()) return false;
 
-  std::visit(Overloaded{
-                 [&](const AskHealth&) { answer(*connection, encode(health())); },
-                 [&](const AskSuccessions& asked) {
-                   answer(*connection, encode(find_successions(asked)));
-                 },
-                 [&](const AskSeal& asked) { seal_when_fed(*connection, asked); },
-                 [&](const AskCaughtUp& asked) { answer_when_caught_up(*connection, asked); },
-                 [&](const AskFormerSites&) { answer(*connection, encode(site_->former_sites())); },
-                 [&](const AskReplay& asked) {
-                   keep_alive(*connection);
-                   const auto send = [this, connection](const AskReplay::Answer& replayed) {
-                     connection->patience->set(context_.loop.now() + kSilentAskerLimit);
-                     connection->heartbeat.reset();
-                     connection->link->send(encode(replayed));
-                   };
-                   replays_.add(asked, connection->lifetime.observe(),
-                                connection->lifetime.guard(send));
-                 },
-                 [](const auto&) {},
-             },
-             hello.purpose);
+  std::visit(
+      Overloaded{
+          [&](const AskHealth&) { answer(*connection, encode(health())); },
+          [&](const AskRoom&) { answer(*connection, encode(room())); },
+          [&](const AskRoster& asked) { answer(*connection, encode(roster_of(asked.succession))); },
+          [&](const AskSuccessions& asked) {
+            answer(*connection, encode(find_successions(asked)));
+          },
+          [&](const AskSeal& asked) { seal_when_fed(*connection, asked); },
+          [&](const AskCaughtUp& asked) { answer_when_caught_up(*connection, asked); },
+          [&](const AskFormerSites&) { answer(*connection, encode(site_->former_sites())); },
+          [&](const AskReplay& asked) {
+            keep_alive(*connection);
+            const auto send = [this, connection](const AskReplay::Answer& replayed) {
+              connection->patience->set(context_.loop.now() + kSilentAskerLimit);
+              connection->heartbeat.reset();
+              connection->link->send(encode(replayed));
+            };
+            replays_.add(asked, connection->lifetime.observe(), connection->lifetime.guard(send));
+          },
+          [](const auto&) {},
+      },
+      hello.purpose);
   return true;
 }
 
@@ -166,6 +174,19 @@ AskHealth::Answer Archiver::health() const {
     health.guests += !succession.runs.empty();
   health.bytes = store_->bytes() + cold_.bytes();
   return health;
+}
+
+AskRoom::Answer Archiver::room() const {
+  AskRoom::Answer room{health(), options_.spare_bytes()};
+  for (const auto& [tenant, bytes] : store_->catalog().bytes_beside_running_guests())
+    room.uses.push_back({tenant, bytes});
+  return room;
+}
+
+AskRoster::Answer Archiver::roster_of(GuestId succession) const {
+  const Succession* known = store_->catalog().find(succession);
+  if (!known) return {};
+  return {summarize(*known).replayable, known->notes.roster};
 }
 
 SuccessionSummary Archiver::summarize(const Succession& succession) const {

@@ -25,6 +25,8 @@ class Archiver {
     ReplayQueue::Replay replay = replay_in_this_process;
     size_t replays_at_once = 2;
     cold::CacheLimits cold_cache;
+    // See AskRoom.
+    std::function<uint64_t()> spare_bytes = [] { return UINT64_MAX; };
     // Turns the address that was bound into the one at which other nodes reach it.
     std::function<Address(const Address& bound)> advertise = std::identity();
   };
@@ -69,6 +71,8 @@ class Archiver {
   // Once all that the answer rests on is durable.
   void answer(Connection& connection, Bytes encoded);
 
+  AskRoom::Answer room() const;
+  AskRoster::Answer roster_of(GuestId succession) const;
   SuccessionSummary summarize(const Succession& succession) const;
   AskSuccessions::Answer find_successions(const AskSuccessions& asked) const;
   bool may_grant(const AskSeal& asked) const;

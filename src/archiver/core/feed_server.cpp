@@ -64,6 +64,8 @@ bool FeedServer::on_message(GatewayFeeds& gateway, ForGuest<FromGateway> address
     note_agreement(addressed.succession, *follower.run());
   } else if (auto* revised = std::get_if<ReviseSpec>(&addressed.message)) {
     follower.revise(std::move(revised->spec));
+  } else if (auto* roster = std::get_if<Roster>(&addressed.message)) {
+    follower.take_roster(std::move(*roster));
   } else if (const auto* closed = std::get_if<CloseFeed>(&addressed.message)) {
     const LogRun* run = follower.run();
     if (run && run->last_epoch == addressed.epoch && run->last == closed->saved)

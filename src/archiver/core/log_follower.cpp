@@ -25,6 +25,16 @@ void LogFollower::revise(GuestSpec spec) {
   want_modules();
 }
 
+void LogFollower::take_roster(Roster roster) {
+  roster_ = std::move(roster);
+  record_roster();
+}
+
+void LogFollower::record_roster() {
+  const GuestId id = succession_of(spec_);
+  if (run() && !roster_.ids.empty()) parts_.store.record(SetRoster{id, roster_});
+}
+
 void LogFollower::want_modules() {
   std::set<std::string> wanted;
   for (const std::string& module : modules_of(spec_)) wanted.insert(module);
@@ -45,6 +55,7 @@ bool LogFollower::append(SavedEntries saved) {
     const Succession* known = parts_.store.catalog().find(succession_of(spec_));
     const uint64_t number = known && !known->runs.empty() ? known->runs.back().number + 1 : 1;
     parts_.store.record(BeginRun{number, spec_, saved.first, saved_at_open_});
+    record_roster();
   }
   const size_t upgrades = run()->upgrades.size();
   parts_.store.record(AppendEntries{succession_of(spec_), std::move(saved)});

@@ -34,6 +34,7 @@ class LogFollower {
   Epoch epoch() const { return epoch_; }
 
   void revise(GuestSpec spec);
+  void take_roster(Roster roster);
   // False if the message is malformed.
   [[nodiscard]] bool append(SavedEntries saved);
 
@@ -45,12 +46,14 @@ class LogFollower {
   bool is_up_to_date() const { return run() && run()->last >= saved_at_open_; }
 
  private:
+  void record_roster();
   void want_modules();
   Index wanted_snapshot(const LogRun& run, const std::optional<ReplayRange>& range) const;
 
   const Dependencies parts_;
   const Epoch epoch_;
   GuestSpec spec_;
+  Roster roster_;
   const Index saved_at_open_;
   const Task on_progress_;
   std::set<std::string> wanted_modules_;

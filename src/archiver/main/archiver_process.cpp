@@ -15,6 +15,13 @@ namespace {
 
 unsigned replays_at_once() { return net::EventLoop::guest_threads({}); }
 
+// Deployments leave a tenth of the disk free, or 4 GiB of a large one.
+uint64_t spare_bytes_in(const std::filesystem::path& folder) {
+  std::error_code unknown;
+  const std::filesystem::space_info space = std::filesystem::space(folder, unknown);
+  return space.available - std::min({space.available, space.capacity / 10, uintmax_t{4} << 30});
+}
+
 class ArchiverRole final : public node::NodeRole {
  public:
   ArchiverRole(node::Node& node, const ArchiverProcessOptions& options)
@@ -41,6 +48,7 @@ class ArchiverRole final : public node::NodeRole {
                                         .keep_stopped = options_.keep_stopped},
                               .replay = std::bind_front(replay_in_child, options_.data_dir),
                               .replays_at_once = replays_at_once(),
+                              .spare_bytes = std::bind_front(spare_bytes_in, options_.data_dir),
                               .advertise = std::bind_front(&node::Node::advertised, &node_)};
     options.store.on_failure = [this](const Error& error) {
       node_.give_up({fmt::format("the disk failed: {}. Mend it, then restart", error.message)});

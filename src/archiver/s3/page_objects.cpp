@@ -52,7 +52,7 @@ std::set<PageObjectId> PageObjects::ids_among(const std::set<std::string>& names
 }
 
 Bytes PageObjects::seal(PageObjectId id, ByteView content) const {
-  return seal_bytes(key_, name_of(id), content);
+  return seal_bytes(key_, name_of(id), {content});
 }
 
 std::optional<Bytes> PageObjects::open(PageObjectId id, ByteView sealed) const {

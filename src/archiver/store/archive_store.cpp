@@ -22,6 +22,12 @@ Result<> write_entries(Disk& disk, const Secret& key, const std::string& name,
   return writer->finish();
 }
 
+Result<> write_closing(Disk& disk, const Secret& key, const Catalog::Closing& closing,
+                       uint64_t last_block, const Catalog::Printed& catalog) {
+  for (const auto& [name, entries] : closing) TERCET_TRY(write_entries(disk, key, name, entries));
+  return CatalogFile::write(disk, key, last_block, catalog);
+}
+
 }  // namespace
 
 ArchiveStore::ArchiveStore(Loop& loop, Disk& disk, Options options)
@@ -57,8 +63,14 @@ Result<> ArchiveStore::read_disk() {
     TERCET_TRY(CatalogFile::write(disk_, key_, last_block_, catalog_.print()));
   }
 
+  auto mark_file = disk_.open(JournalMark::kName);
+  TERCET_TRY(mark_file);
+  mark_ = std::make_shared<JournalMark>(std::move(*mark_file));
+  const Result<uint64_t> confirmed = mark_->read();
+  TERCET_TRY(confirmed);
+
   bool is_sound = true;
-  auto journal = storage::WriteAheadLog::open(disk_, {}, [&](auto, const SharedBytes& sealed) {
+  const auto replay = [&](auto, const SharedBytes& sealed) {
     const SharedBytes block(open_block(key_, sealed.view()).value_or(""));
     Decoder decoder(block);
     const auto number = decoder.take<uint64_t>();
@@ -71,17 +83,47 @@ Result<> ArchiveStore::read_disk() {
       is_sound = decoder.ok();
       if (is_sound) catalog_.apply(std::move(change));
     }
-  });
+  };
+  const auto accept = [&](bool is_damaged) -> Result<> {
+    if (!is_sound) return fail("the journal is damaged, or does not belong with the catalog");
+    TERCET_TRY(make_room(*names));
+    return is_damaged || last_block_ < *confirmed ? stop_vouching() : Result<>();
+  };
+  auto journal = storage::WriteAheadLog::open(disk_, {}, replay, accept);
   TERCET_TRY(journal);
-  if (!is_sound) return fail("the journal is damaged, or does not belong with the catalog");
   journal_ = std::move(*journal);
 
-  for (const auto& [file, size] : catalog_.files()) closed_bytes_ += size;
-  // The next catalog decides which of these stay.
-  for (const std::string& name : *names) {
-    if (is_closed_file(name)) recorded_files_.push_back(name);
+  for (const auto& [file, size] : catalog_.files()) {
+    closed_bytes_ += size;
+    recorded_files_.push_back(file);
   }
   return {};
+}
+
+// It writes nothing, so that it works on a full disk. The catalog there may go on naming files that
+// had expired, until the next one is written.
+Result<> ArchiveStore::make_room(const std::vector<std::string>& names) {
+  const size_t files_before = catalog_.files().size();
+  catalog_.prune_at_start(loop_.wall_time(), options_.keep_stopped);
+  const std::map<std::string, uint64_t> named = catalog_.files();
+  if (named.size() < files_before) when_closed([] {});
+  for (const std::string& name : names) {
+    if (!is_closed_file(name) || named.contains(name)) continue;
+    // A removal alone frees the blocks only by and by.
+    TERCET_TRY(disk_.open(name).and_then([](const auto& file) { return file->truncate(0); }));
+    TERCET_TRY(disk_.remove(name));
+  }
+  return {};
+}
+
+// Any guest may have lost entries. That is made durable before the signs of it are cleared away.
+Result<> ArchiveStore::stop_vouching() {
+  was_damaged_ = true;
+  journal_bytes_ = 0;
+  catalog_.mark_as_copy();
+  const Catalog::Closing closing = catalog_.close_logs([this] { return draw_name("entries"); });
+  TERCET_TRY(write_closing(disk_, key_, closing, last_block_, catalog_.print()));
+  return mark_->reset(last_block_);
 }
 
 std::string ArchiveStore::draw_name(std::string_view kind) {
@@ -128,13 +170,16 @@ void ArchiveStore::commit() {
   if (!is_closing_ && (is_closing_due_ || journal_bytes_ >= options_.journal_size)) close_files();
   offload(
       loop_, Lane::kLog,
-      [journal = journal_, &disk = disk_, key = key_, block = std::exchange(unwritten_, {}),
-       syncs_names = std::exchange(names_new_files_, false),
+      [journal = journal_, mark = mark_, number = last_block_, &disk = disk_, key = key_,
+       block = std::exchange(unwritten_, {}), syncs_names = std::exchange(names_new_files_, false),
        first_needed = first_needed_segment_]() -> Result<storage::Segment> {
         TERCET_TRY(journal->discard_before(first_needed));
         if (syncs_names) TERCET_TRY(disk.sync_names());
         if (block.empty()) return 0;
-        return journal->commit(seal_block(key, block));
+        const Result<storage::Segment> segment = journal->commit(seal_block(key, block));
+        TERCET_TRY(segment);
+        TERCET_TRY(mark->raise(number));
+        return *segment;
       },
       lifetime_.guard([this, waiting = std::exchange(awaiting_sync_, {})](
                           const Result<storage::Segment>& segment) {
@@ -156,6 +201,7 @@ void ArchiveStore::close_files() {
   is_closing_due_ = false;
   journal_bytes_ = 0;
   Catalog::Closing closing = catalog_.close_logs([this] { return draw_name("entries"); });
+  catalog_.grow_older(loop_.now() - std::exchange(aged_at_, loop_.now()));
   const bool may_delete = pin_.use_count() == 1;
   if (may_delete) catalog_.prune(loop_.wall_time(), options_.keep_stopped);
 
@@ -174,9 +220,7 @@ void ArchiveStore::close_files() {
       loop_, Lane::kBulk,
       [&disk = disk_, key = key_, closing = std::move(closing), unneeded = std::move(unneeded),
        last_block = last_block_, catalog = catalog_.print()]() mutable -> Result<> {
-        for (const auto& [name, entries] : std::exchange(closing, {}))
-          TERCET_TRY(write_entries(disk, key, name, entries));
-        TERCET_TRY(CatalogFile::write(disk, key, last_block, catalog));
+        TERCET_TRY(write_closing(disk, key, std::exchange(closing, {}), last_block, catalog));
         for (const std::string& name : unneeded) TERCET_TRY(disk.remove(name));
         return {};
       },

@@ -4,6 +4,7 @@
 //   entries-*, snapshot-*,      the closed files that it names. None ever changes
 //   blob-*
 //   log-*                       the journal: every CatalogChange since
+//   journal-end                 a JournalMark
 //
 // All guests share the journal, so one sync confirms all of their entries. From time to time each
 // guest's entries move into a closed file of its own, a new catalog is written, and the journal is
@@ -12,6 +13,7 @@
 #pragma once
 
 #include "archiver/store/catalog_file.h"
+#include "archiver/store/journal_mark.h"
 #include "common/runtime/lifetime.h"
 #include "common/runtime/loop.h"
 #include "host/storage/write_ahead_log.h"
@@ -47,6 +49,8 @@ class ArchiveStore {
   std::shared_ptr<const void> pin_files() const { return pin_; }
   bool are_files_pinned() const { return pin_.use_count() > 1; }
 
+  // The journal had lost confirmed blocks when it was opened, so all runs have become copies.
+  bool was_damaged() const { return was_damaged_; }
   // A write has failed.
   void give_up(const Error& error);
   uint64_t bytes() const { return closed_bytes_ + journal_bytes_; }
@@ -66,6 +70,8 @@ class ArchiveStore {
   ArchiveStore(Loop& loop, Disk& disk, Options options);
   Result<> read_disk();
   Result<> read_catalog();
+  Result<> make_room(const std::vector<std::string>& names);
+  Result<> stop_vouching();
 
   void request_commit();
   void commit();
@@ -78,6 +84,8 @@ class ArchiveStore {
   const Secret key_;
   Catalog catalog_;
   std::shared_ptr<storage::WriteAheadLog> journal_;
+  std::shared_ptr<JournalMark> mark_;
+  bool was_damaged_ = false;
   uint64_t last_block_ = 0;
   storage::Segment last_segment_ = 0;
   storage::Segment first_needed_segment_ = 0;
@@ -91,6 +99,7 @@ class ArchiveStore {
   std::vector<std::string> recorded_files_;  // Since the last catalog, which may not name them all.
   size_t journal_bytes_ = 0;
   uint64_t closed_bytes_ = 0;
+  RealTime aged_at_ = loop_.now();
   bool is_closing_due_ = false;
   bool is_closing_ = false;
   std::vector<Task> awaiting_closing_;

@@ -66,20 +66,27 @@ uint64_t LogRun::log_size_from(Index index) const {
   return size;
 }
 
-std::optional<Catalog> Catalog::parse(ByteView encoded) {
+std::optional<Catalog> Catalog::parse(const Printed& printed) {
   Catalog catalog;
-  Decoder decoder(encoded);
+  Decoder decoder{ByteView(printed.rest)};
   for (const auto& each : decoder.take<std::vector<Succession>>())
     catalog.successions_[each.id] = each;
   for (const auto& each : decoder.take<std::vector<StoredBlob>>()) catalog.blobs_[each.hash] = each;
   for (const auto& each : decoder.take<std::vector<SiteRecords>>())
     catalog.sites_[each.site] = each;
   if (!decoder.ok() || !decoder.at_end()) return std::nullopt;
+  for (Decoder notes{ByteView(printed.notes)}; !notes.at_end();) {
+    const auto id = notes.take<GuestId>();
+    notes.get(catalog.succession(id).notes);
+    if (!notes.ok()) return std::nullopt;
+  }
   return catalog;
 }
 
-Bytes Catalog::print() const {
-  return encode(values_of(successions_), values_of(blobs_), values_of(sites_));
+Catalog::Printed Catalog::print() const {
+  Printed printed{.rest = encode(values_of(successions_), values_of(blobs_), values_of(sites_))};
+  for (const auto& [id, each] : successions_) encode_to(printed.notes, id, each.notes);
+  return printed;
 }
 
 // Changes.
@@ -89,28 +96,32 @@ Succession& Catalog::succession(GuestId id) {
 }
 
 void Catalog::apply(CatalogChange change) {
-  std::visit(Overloaded{
-                 [&](BeginRun& begun) { begin_run(std::move(begun)); },
-                 [&](AppendEntries& appended) {
-                   append_entries(successions_.at(appended.succession).runs.back(),
-                                  std::move(appended.saved));
-                 },
-                 [&](ReviseSpec& revised) {
-                   LogRun& run = successions_.at(succession_of(revised.spec)).runs.back();
-                   run.spec = std::move(revised.spec);
-                 },
-                 [&](AddBase& added) { add_base(std::move(added)); },
-                 [&](const AskSeal& seal) {
-                   uint64_t& generation = succession(seal.succession).generation;
-                   generation = std::max(generation, seal.generation);
-                 },
-                 [&](const StoredBlob& blob) { blobs_[blob.hash] = blob; },
-                 [&](SiteRecords& site) { put_site(std::move(site)); },
-                 [&](const EndRun& ended) {
-                   successions_.at(ended.succession).runs.back().has_ended = true;
-                 },
-             },
-             change);
+  std::visit(
+      Overloaded{
+          [&](BeginRun& begun) { begin_run(std::move(begun)); },
+          [&](AppendEntries& appended) {
+            Succession& fed = successions_.at(appended.succession);
+            // A gateway that still sends entries has the guest, whatever etcd says.
+            fed.notes.stopped_for = {};
+            append_entries(fed.runs.back(), std::move(appended.saved));
+          },
+          [&](ReviseSpec& revised) {
+            LogRun& run = successions_.at(succession_of(revised.spec)).runs.back();
+            run.spec = std::move(revised.spec);
+          },
+          [&](AddBase& added) { add_base(std::move(added)); },
+          [&](const AskSeal& seal) {
+            uint64_t& generation = succession(seal.succession).generation;
+            generation = std::max(generation, seal.generation);
+          },
+          [&](const StoredBlob& blob) { blobs_[blob.hash] = blob; },
+          [&](SiteRecords& site) { put_site(std::move(site)); },
+          [&](SetRoster& set) { succession(set.succession).notes.roster = std::move(set.roster); },
+          [&](const EndRun& ended) {
+            successions_.at(ended.succession).runs.back().has_ended = true;
+          },
+      },
+      change);
 }
 
 // A copy has the cold pages of snapshots, but not those of exported states.
@@ -167,38 +178,52 @@ Catalog::Closing Catalog::close_logs(const std::function<std::string()>& draw_na
 
 // Retention.
 
-void Catalog::prune(WallTime now, Duration keep_stopped) {
-  std::set<GuestId> listed;
-  WallTime newest;
-  for (const auto& [id, site] : sites_) {
-    for (const SiteRecords::Guest& guest : site.guests) listed.insert(guest.succession);
-    newest = std::max(newest, site.written);
+void Catalog::grow_older(Duration passed) {
+  const std::set<GuestId> listed = listed_successions();
+  for (auto& [id, each] : successions_) {
+    const bool was_stopped = each.unlisted_since && !listed.contains(id);
+    each.notes.stopped_for = was_stopped ? each.notes.stopped_for + passed : Duration{};
   }
+  for (auto& [hash, blob] : blobs_) blob.age += passed;
+}
+
+void Catalog::prune(WallTime now, Duration keep_stopped) {
+  const std::set<GuestId> listed = listed_successions();
+  WallTime newest;
+  for (const auto& [id, site] : sites_) newest = std::max(newest, site.written);
   std::erase_if(sites_, [&](const auto& site) {
     return site.second.guests.empty() && site.second.written < newest &&
            now - newest > keep_stopped;
   });
   for (auto& [id, each] : successions_) {
-    each.unlisted_since =
-        listed.contains(id) ? std::nullopt : std::optional(each.unlisted_since.value_or(now));
-    // A gateway that still sends entries has the guest, whatever etcd says.
-    if (each.unlisted_since && !each.runs.empty() &&
-        now - std::max(*each.unlisted_since, each.runs.back().ends_at()) > keep_stopped) {
+    each.unlisted_since = listed.contains(id)
+                              ? std::nullopt
+                              : std::optional(std::min(each.unlisted_since.value_or(now), now));
+    if (each.unlisted_since &&
+        std::min(now - *each.unlisted_since, each.notes.stopped_for) >= keep_stopped)
       each.runs.clear();
-    }
     prune_runs(each, now);
   }
   // A seal is kept for good, since a cut-off original may come back at any time.
   std::erase_if(successions_, [](const auto& each) {
     return each.second.runs.empty() && each.second.generation == 0;
   });
-  prune_blobs(now);
+  prune_blobs();
+}
+
+void Catalog::prune_at_start(WallTime now, Duration keep_stopped) {
+  std::set<std::string> released = modules_in_use();
+  prune(now, keep_stopped);
+  for (const std::string& module : modules_in_use()) released.erase(module);
+  for (const std::string& module : released) blobs_.erase(module);
 }
 
 void Catalog::prune_runs(Succession& succession, WallTime now) const {
   std::vector<LogRun>& runs = succession.runs;
   if (runs.empty()) return;
-  const WallTime oldest = now - runs.back().spec.archive.value.retention;
+  // By the gateway's calendar as well as this one.
+  const WallTime oldest = std::min(now, runs.back().ends_at() + succession.notes.stopped_for) -
+                          runs.back().spec.archive.value.retention;
   const std::optional<ReplayRange> best = best_range(succession);
   const uint64_t best_run = best ? best->run->number : 0;
   const Index best_base = best ? best->base->checkpoint.index : 0;
@@ -219,15 +244,53 @@ void Catalog::prune_runs(Succession& succession, WallTime now) const {
   run.first = std::max(run.first, first_base);
 }
 
-void Catalog::prune_blobs(WallTime now) {
-  std::set<std::string> used;
-  for (const auto& [id, each] : successions_) used.merge(modules_used_by(each.runs));
-  std::erase_if(blobs_, [&](const auto& blob) {
-    return !used.contains(blob.first) && now - blob.second.stored > kUnusedBlobLife;
+void Catalog::prune_blobs() {
+  std::erase_if(blobs_, [used = modules_in_use()](const auto& blob) {
+    return !used.contains(blob.first) && blob.second.age > kUnusedBlobLife;
   });
 }
 
 // Questions.
+
+std::set<GuestId> Catalog::listed_successions() const {
+  std::set<GuestId> listed;
+  for (const auto& [id, site] : sites_) {
+    for (const SiteRecords::Guest& guest : site.guests) listed.insert(guest.succession);
+  }
+  return listed;
+}
+
+std::set<std::string> Catalog::modules_in_use() const {
+  std::set<std::string> used;
+  for (const auto& [id, each] : successions_) used.merge(modules_used_by(each.runs));
+  return used;
+}
+
+std::map<std::string, uint64_t> Catalog::bytes_beside_running_guests() const {
+  const std::set<GuestId> listed = listed_successions();
+  std::map<std::string, uint64_t> bytes;
+  std::set<std::pair<std::string, std::string>> counted;
+  for (const auto& [id, each] : successions_) {
+    if (each.runs.empty()) continue;
+    const std::string& tenant = each.runs.back().spec.tenant;
+    uint64_t& sum = bytes[tenant];
+    for (const std::string& module : modules_used_by(each.runs)) {
+      const StoredBlob* blob = find_blob(module);
+      if (blob && counted.emplace(tenant, module).second) sum += blob->size;
+    }
+    if (listed.contains(id)) continue;
+    uint64_t pages = 0;
+    for (const LogRun& run : each.runs) {
+      for (const ClosedLog& log : run.logs) sum += log.size;
+      for (const ReplayBase& base : run.bases) {
+        sum += base.size;
+        pages = std::max(pages, base.cold.file_size);
+      }
+    }
+    sum += pages;
+  }
+  return bytes;
+}
 
 const Succession* Catalog::find(GuestId succession) const {
   const auto found = successions_.find(succession);

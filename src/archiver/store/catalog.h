@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "host/storage/snapshot_layout.h"
 #include "protocol/archive/messages.h"
@@ -48,7 +49,7 @@ struct LogRun {
   Digest last_mac;
   VirtualTime last_anchor;
   WallTime calendar_origin;
-  bool is_copy = false;    // It came from S3, and so may lack entries that were confirmed.
+  bool is_copy = false;    // From S3 or a damaged journal, so it may lack confirmed entries.
   bool has_ended = false;  // The gateway of `last_epoch` let the guest go, and had saved no more.
 
   std::vector<ReplayBase> bases;  // Oldest first, as are the next three.
@@ -66,11 +67,19 @@ struct LogRun {
                 calendar_origin, is_copy, has_ended, bases, logs, upgrades, agreed)
 };
 
+// What a catalog of format 4 lacks of a succession. See CatalogFile.
+struct SuccessionNotes {
+  Roster roster;
+  Duration stopped_for{};  // While this archiver ran, by a clock that cannot be set.
+  TERCET_FIELDS(roster, stopped_for)
+};
+
 struct Succession {
   GuestId id;
   uint64_t generation = 0;  // Older ones are refused.
   std::vector<LogRun> runs;
   std::optional<WallTime> unlisted_since;  // No site has had a guest of it since.
+  SuccessionNotes notes;
   TERCET_FIELDS(id, generation, runs, unlisted_since)
 };
 
@@ -82,6 +91,7 @@ struct StoredBlob {
   WallTime stored;
   storage::ColdRoot cold;  // That a state names,
   GuestId succession;      // and whose file has them.
+  Duration age{};          // Since it was stored, or since the archiver started.
   TERCET_FIELDS(hash, file, size, stored, cold, succession)
 };
 
@@ -112,8 +122,14 @@ struct EndRun {
   TERCET_FIELDS(succession)
 };
 
+struct SetRoster {
+  GuestId succession;
+  Roster roster;
+  TERCET_FIELDS(succession, roster)
+};
+
 using CatalogChange = std::variant<BeginRun, AppendEntries, ReviseSpec, AddBase, AskSeal,
-                                   StoredBlob, SiteRecords, EndRun>;
+                                   StoredBlob, SiteRecords, EndRun, SetRoster>;
 
 // From a base, as far as the log and the modules go. Valid until the catalog changes.
 struct ReplayRange {
@@ -124,9 +140,13 @@ struct ReplayRange {
 
 class Catalog {
  public:
-  static std::optional<Catalog> parse(ByteView encoded);
+  struct Printed {
+    Bytes notes;  // May be empty.
+    Bytes rest;
+  };
+  static std::optional<Catalog> parse(const Printed& printed);
   // Requires: no run has open entries.
-  Bytes print() const;
+  Printed print() const;
 
   void apply(CatalogChange change);
   void mark_as_copy();
@@ -136,14 +156,20 @@ class Catalog {
   // Lists each run's open entries as a file, which the caller must write.
   using Closing = std::vector<std::pair<std::string, std::vector<PackedEntries>>>;
   Closing close_logs(const std::function<std::string()>& draw_name);
+  void grow_older(Duration passed);
   // Drops what no restore within a guest's retention needs, and guests stopped for `keep_stopped`.
+  // The calendar may be wrong, so whatever goes is old enough by grow_older() too.
   void prune(WallTime now, Duration keep_stopped);
+  // The same while no feed is open, so that modules need not be kept for guests that are starting.
+  void prune_at_start(WallTime now, Duration keep_stopped);
 
   const Succession* find(GuestId succession) const;
   const std::map<GuestId, Succession>& successions() const { return successions_; }
   const StoredBlob* find_blob(const std::string& hash) const;
   const std::map<std::string, StoredBlob>& blobs() const { return blobs_; }
   const std::map<std::string, SiteRecords>& sites() const { return sites_; }
+  // By tenant: its modules, and the files of its guests that no site lists.
+  std::map<std::string, uint64_t> bytes_beside_running_guests() const;
   // With their sizes.
   std::map<std::string, uint64_t> files() const;
 
@@ -161,8 +187,10 @@ class Catalog {
   void begin_run(BeginRun begun);
   void add_base(AddBase added);
   void put_site(SiteRecords site);
+  std::set<GuestId> listed_successions() const;
+  std::set<std::string> modules_in_use() const;
   void prune_runs(Succession& succession, WallTime now) const;
-  void prune_blobs(WallTime now);
+  void prune_blobs();
 
   std::map<GuestId, Succession> successions_;
   std::map<std::string, StoredBlob> blobs_;

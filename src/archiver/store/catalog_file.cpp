@@ -5,12 +5,17 @@
 namespace tercet::archive {
 namespace {
 
-Result<CatalogFile> parse_catalog_record(ByteView record) {
-  Decoder decoder(record);
+Result<CatalogFile> parse_catalog_records(std::vector<Bytes> records) {
+  while (records.size() < 2) records.emplace(records.begin());
+  Decoder decoder{ByteView(records.back())};
   const auto last_block = decoder.take<uint64_t>();
-  std::optional<Catalog> catalog = Catalog::parse(decoder.rest());
+  std::optional<Catalog> catalog = Catalog::parse({records.front(), Bytes(decoder.rest())});
   if (!catalog) return fail("the catalog is of a later release");
   return CatalogFile{last_block, std::move(*catalog)};
+}
+
+std::vector<Bytes> catalog_records(uint64_t last_block, const Catalog::Printed& printed) {
+  return {printed.notes, encode(last_block).append(printed.rest)};
 }
 
 }  // namespace
@@ -22,26 +27,29 @@ bool is_closed_file(const std::string& name) {
 }
 
 Result<CatalogFile> CatalogFile::parse(const Secret& key, ByteView sealed) {
-  Bytes record;
-  TERCET_TRY(read_sealed_bytes(sealed, key, kName, [&](ByteView only) { record = only; }));
-  return parse_catalog_record(record);
+  std::vector<Bytes> records;
+  TERCET_TRY(
+      read_sealed_bytes(sealed, key, kName, [&](ByteView each) { records.emplace_back(each); }));
+  return parse_catalog_records(std::move(records));
 }
 
 Bytes CatalogFile::seal(const Secret& key) const {
-  return seal_bytes(key, kName, encode(last_block).append(catalog.print()));
+  const std::vector<Bytes> records = catalog_records(last_block, catalog.print());
+  return seal_bytes(key, kName, {records.begin(), records.end()});
 }
 
 Result<CatalogFile> CatalogFile::read(Disk& disk, const Secret& key) {
-  Bytes record;
-  TERCET_TRY(read_sealed_file(disk, key, kName, [&](ByteView only) { record = only; }));
-  return parse_catalog_record(record);
+  std::vector<Bytes> records;
+  TERCET_TRY(
+      read_sealed_file(disk, key, kName, [&](ByteView each) { records.emplace_back(each); }));
+  return parse_catalog_records(std::move(records));
 }
 
 Result<> CatalogFile::write(Disk& disk, const Secret& key, uint64_t last_block,
-                            ByteView printed_catalog) {
+                            const Catalog::Printed& printed) {
   auto writer = SealedFileWriter::create(disk, key, kName);
   TERCET_TRY(writer);
-  TERCET_TRY(writer->add(encode(last_block).append(printed_catalog)));
+  for (const Bytes& record : catalog_records(last_block, printed)) TERCET_TRY(writer->add(record));
   TERCET_TRY(disk.sync_names());
   TERCET_TRY(writer->finish());
   return disk.sync_names();

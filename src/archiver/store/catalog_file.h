@@ -1,4 +1,6 @@
 // The file that names an archive's closed files. With those, it is a whole archive.
+//
+// Its first record has the SuccessionNotes. An archiver of format 4 reads and writes only the last.
 
 #pragma once
 
@@ -19,7 +21,7 @@ struct CatalogFile {
   // These two block. The files that it names must have been finished.
   static Result<CatalogFile> read(Disk& disk, const Secret& key);
   static Result<> write(Disk& disk, const Secret& key, uint64_t last_block,
-                        ByteView printed_catalog);
+                        const Catalog::Printed& printed);
 
   uint64_t last_block = 0;  // Of the journal, that it covers.
   Catalog catalog;

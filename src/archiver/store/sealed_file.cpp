@@ -120,9 +120,10 @@ Result<> verify_sealed_file(Disk& disk, const Secret& key, const std::string& na
                      [](ByteView) {});
 }
 
-Bytes seal_bytes(const Secret& key, const std::string& name, ByteView record) {
+Bytes seal_bytes(const Secret& key, const std::string& name, const std::vector<ByteView>& records) {
   SealedFileWriter writer(nullptr, key, name);
-  writer.push(record, crypto_secretstream_xchacha20poly1305_TAG_MESSAGE);
+  for (const ByteView record : records)
+    writer.push(record, crypto_secretstream_xchacha20poly1305_TAG_MESSAGE);
   writer.push("", crypto_secretstream_xchacha20poly1305_TAG_FINAL);
   return std::move(writer.buffer_);
 }

@@ -24,7 +24,8 @@ class SealedFileWriter {
   uint64_t size() const { return written_ + buffer_.size(); }
 
  private:
-  friend Bytes seal_bytes(const Secret& key, const std::string& name, ByteView record);
+  friend Bytes seal_bytes(const Secret& key, const std::string& name,
+                          const std::vector<ByteView>& records);
 
   SealedFileWriter(Disk* disk, const Secret& key, std::string name);
   void push(ByteView record, unsigned char tag);
@@ -48,8 +49,8 @@ Result<> read_sealed_file(Disk& disk, const Secret& key, const std::string& name
 // Blocks. Checks what the disk itself has, and not the page cache.
 Result<> verify_sealed_file(Disk& disk, const Secret& key, const std::string& name);
 
-// The content of such a file, with one record.
-Bytes seal_bytes(const Secret& key, const std::string& name, ByteView record);
+// The content of such a file.
+Bytes seal_bytes(const Secret& key, const std::string& name, const std::vector<ByteView>& records);
 // As read_sealed_file(), for its content.
 Result<> read_sealed_bytes(ByteView content, const Secret& key, const std::string& name,
                            const std::function<void(ByteView record)>& visit);

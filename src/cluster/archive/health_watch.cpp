@@ -26,17 +26,21 @@ void HealthWatch::ask() {
     link_ = network_.connect(archiver_.address, the_node(Role::kArchiver, archiver_.id));
     link_->start({[this](const SharedBytes& answer) {
                     unanswered_ = 0;
-                    health_ = decode<AskHealth::Answer>(answer);
+                    const auto health = decode<AskHealth::Answer>(answer);
+                    answer_ = health ? AskRoom::Answer{*health, UINT64_MAX}
+                                     : decode<AskRoom::Answer>(answer);
                   },
                   [this] { close(); }});
   }
   ++unanswered_;
-  link_->send(encode(ArchiverHello{archiver_.id, AskHealth{}}));
+  ArchiverHello hello{archiver_.id, AskHealth{}};
+  if (asks_for_room_) hello.purpose = AskRoom{};
+  link_->send(encode(hello));
 }
 
 void HealthWatch::close() {
   link_.reset();
-  health_.reset();
+  answer_.reset();
   unanswered_ = 0;
   timer_->set(loop_.now() + kHealthRetry);
 }

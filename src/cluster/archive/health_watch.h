@@ -13,8 +13,10 @@ class HealthWatch {
  public:
   HealthWatch(Loop& loop, Network& network, ArchiverAddress archiver);
 
+  // Requires: knows_all_messages(). Until then its room seems endless.
+  void ask_for_room() { asks_for_room_ = true; }
   // Empty unless it has answered lately.
-  const std::optional<AskHealth::Answer>& health() const { return health_; }
+  const std::optional<AskRoom::Answer>& answer() const { return answer_; }
 
  private:
   void ask();
@@ -26,7 +28,8 @@ class HealthWatch {
   const std::unique_ptr<Timer> timer_;
   std::unique_ptr<Link> link_;
   unsigned unanswered_ = 0;
-  std::optional<AskHealth::Answer> health_;
+  bool asks_for_room_ = false;
+  std::optional<AskRoom::Answer> answer_;
 };
 
 }  // namespace tercet::archive

@@ -159,6 +159,7 @@ Outcome<> Deployer::check(Deployment& deployment) const {
   }
   if (pending_.contains(spec.name)) return name_is_taken(spec.name);
   TERCET_TRY(check_tenancy(deployment));
+  TERCET_TRY(tenancy_.archivers.check_room(spec, deployment.wasm.size()));
   if (!spec.host_name.empty() && is_taken(spec.host_name, find_replaced(deployment))) {
     return refuse(Kind::kConflict, "a guest or a gateway has the host name {}: choose another",
                   spec.host_name);

@@ -13,10 +13,35 @@ constexpr Duration kReplayPatience = 10s;  // Between two signs of life.
 }  // namespace
 
 void SuccessionReplay::choose(Done<> done) {
-  poll_ = ArchiverPoll::ask(
-      context_.loop, context_.network, archivers_.all(),
-      archive::AskSuccessions{order_.name, order_.until}, kArchiverAnswerPatience,
-      [this, done = std::move(done)](const Successions& all) { done(choose_succession(all)); });
+  poll_ =
+      ArchiverPoll::ask(context_.loop, context_.network, archivers_.all(),
+                        archive::AskSuccessions{order_.name, order_.until}, kArchiverAnswerPatience,
+                        [this, done = std::move(done)](const Successions& all) {
+                          const Outcome<> chosen = choose_succession(all);
+                          chosen&& archivers_.keep_rosters() ? go_by_roster(done) : done(chosen);
+                        });
+}
+
+// The set that etcd lists now need not be the one that confirmed the guest's calls: a member may
+// have been replaced, or it may have had more. Only quorums of the same members are sure to meet.
+void SuccessionReplay::go_by_roster(Done<> done) {
+  const auto on_answers = [this, done = std::move(done)](const auto& answers) {
+    archive::AskRoster::Answer newest;
+    for (const auto& [archiver, each] : answers) {
+      if (std::tie(each.replayable, each.roster.version) >
+          std::tie(newest.replayable, newest.roster.version))
+        newest = each;
+    }
+    const std::vector<std::string>& ids = newest.roster.ids;
+    if (!ids.empty()) set_size_ = ids.size();
+    strangers_ = members_;
+    for (const auto& [archiver, each] : answers) {
+      if (ids.empty() || std::ranges::count(ids, archiver.id) > 0) std::erase(strangers_, archiver);
+    }
+    done(check_witnesses(members_.size() - (order_.force ? 0 : strangers_.size())));
+  };
+  poll_ = ArchiverPoll::ask(context_.loop, context_.network, members_,
+                            archive::AskRoster{succession()}, kArchiverAnswerPatience, on_answers);
 }
 
 // Of several guests that have had the name, it is the one that had it last.
@@ -107,14 +132,15 @@ void SuccessionReplay::seal(Done<> done) {
 }
 
 void SuccessionReplay::choose_replayers(const Summaries& summaries, const Done<>& done) {
-  Witnesses witnesses, from_s3;
+  Witnesses witnesses, mere_copies;
   for (const auto& [archiver, summary] : summaries) {
     if (!summary || !summary->replayable) continue;
-    (summary->is_copy ? from_s3 : witnesses).emplace_back(archiver, *summary->replayable);
+    const bool vouches = !summary->is_copy && std::ranges::count(strangers_, archiver) == 0;
+    (vouches ? witnesses : mere_copies).emplace_back(archiver, *summary->replayable);
   }
   has_quorum_ = witnesses.size() >= archive_quorum(set_size_);
   if (!has_quorum_ && order_.force)
-    witnesses.insert(witnesses.end(), from_s3.begin(), from_s3.end());
+    witnesses.insert(witnesses.end(), mere_copies.begin(), mere_copies.end());
   if (const Outcome<> enough = check_witnesses(witnesses.size()); !enough) return done(enough);
   // Among equals, each guest prefers another, so that a whole site's replays are spread.
   std::ranges::sort(witnesses, std::greater(), [&](const auto& witness) {
@@ -122,7 +148,7 @@ void SuccessionReplay::choose_replayers(const Summaries& summaries, const Done<>
                       checksum(encode(witness.first.id, succession())));
   });
   // What a quorum has confirmed is on at least so many of the witnesses.
-  const size_t absent = set_size_ - witnesses.size();
+  const size_t absent = set_size_ - std::min(set_size_, witnesses.size());
   const size_t quorum = archive_quorum(set_size_);
   const size_t copies = quorum > absent ? quorum - absent : 1;
   question_.at_least = witnesses.at(copies - 1).second;

@@ -44,6 +44,7 @@ class SuccessionReplay {
   using Witnesses = std::vector<std::pair<ArchiverAddress, archive::ReplayPoint>>;
 
   Outcome<> choose_succession(const Successions& answers);
+  void go_by_roster(Done<> done);
   void note_generations(const archive::SuccessionSummary& summary);
   Outcome<> check_witnesses(size_t count) const;
   void choose_replayers(const Summaries& summaries, const Done<>& done);
@@ -55,8 +56,9 @@ class SuccessionReplay {
   const std::string shunned_;
   std::string set_;
   size_t set_size_ = 0;
-  std::vector<ArchiverAddress> members_;  // Of the set. Those that are silent are left out.
-  bool has_quorum_ = false;               // Of witnesses. Otherwise it was forced.
+  std::vector<ArchiverAddress> members_;    // Of the set. Those that are silent are left out.
+  std::vector<ArchiverAddress> strangers_;  // Members that are not known to be on its Roster.
+  bool has_quorum_ = false;                 // Of witnesses. Otherwise it was forced.
   uint64_t generation_ = 0;
   uint64_t last_started_ = 0;
   archive::AskReplay question_;

@@ -201,6 +201,7 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
   const bool by_tenant = !order.by.tenant.empty();
   if (by_tenant) TERCET_TRY(quotas_.check(spec));
   TERCET_TRY(check_room(*guest, spec, by_tenant));
+  TERCET_TRY(archivers_.check_room(spec, order.wasm.size()));
   return record;
 }
 

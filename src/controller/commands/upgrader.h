@@ -10,6 +10,7 @@
 #include "controller/commands/status_reporter.h"
 #include "controller/modules/module_store.h"
 #include "controller/state/action_log.h"
+#include "controller/state/archiver_sets.h"
 #include "controller/state/cluster_state.h"
 
 namespace tercet::controller {
@@ -17,13 +18,14 @@ namespace tercet::controller {
 class Upgrader {
  public:
   Upgrader(const cluster::Context& context, CommitChain& chain, ClusterState& state,
-           ModuleStore& modules, const Quotas& quotas, const StatusReporter& reporter,
-           ActionLog& actions)
+           ModuleStore& modules, const Quotas& quotas, const ArchiverSets& archivers,
+           const StatusReporter& reporter, ActionLog& actions)
       : context_(context),
         chain_(chain),
         state_(state),
         modules_(modules),
         quotas_(quotas),
+        archivers_(archivers),
         reporter_(reporter),
         actions_(actions) {}
 
@@ -62,6 +64,7 @@ class Upgrader {
   ClusterState& state_;
   ModuleStore& modules_;
   const Quotas& quotas_;
+  const ArchiverSets& archivers_;
   const StatusReporter& reporter_;
   ActionLog& actions_;
   std::list<Caller> callers_;

@@ -178,7 +178,9 @@ api::TenantGuestView tenant_view(const GuestStatus& guest, const OpenDeployments
           .slowed = guest.slowed,
           .awaits_review =
               format_rules::has_archive(spec.format) && spec.archive.value.hold != Hold::kNone,
-          .secrets = std::move(secrets)};
+          .secrets = std::move(secrets),
+          .instance =
+              to_hex(sha256(fmt::format("instance {} {}", spec.id.value, spec.seed)).substr(0, 8))};
 }
 
 api::GuestView view(const GuestStatus& guest) {

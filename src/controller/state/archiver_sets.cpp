@@ -10,13 +10,18 @@ constexpr Duration kArchiverLookPeriod = 500ms;
 // A guest that runs already has its calls held until its archivers have fetched a snapshot.
 constexpr size_t kArchivedPerLook = 4;
 
-// To a guest that runs. The first archiver of a new set must not hold every guest's calls until the
-// second starts. While a set has a member too many, nobody knows which is to go.
+// The first archiver of a new set must not hold every running guest's calls until the second
+// starts. While a set has a member too many, nobody knows which is to go. A guest that has no
+// archivers then takes all, provided that they keep its Roster: a restore could not guess so large
+// a quorum.
 bool may_be_given(const ArchiverSets::Set& set, const GuestSpec& spec,
                   const Assignment& assignment) {
   const Archiving archiving = archiving_of(spec, assignment);
-  if (archiving == Archiving::kListed) return set.members.size() <= set.size;
-  return archiving == Archiving::kUnknown || set.has_quorum();
+  if (set.members.size() > set.size &&
+      (archiving == Archiving::kListed || !archive::knows_all_messages(assignment.format))) {
+    return false;
+  }
+  return archiving != Archiving::kNone || set.has_quorum();
 }
 
 }  // namespace
@@ -30,14 +35,33 @@ std::vector<ArchiverAddress> ArchiverSets::Set::for_assignment() const {
 ArchiverSets::ArchiverSets(const cluster::Context& context, const cluster::Mirror& mirror,
                            ClusterState& state)
     : context_(context), mirror_(mirror), state_(state) {
-  state.on_new_guest([this](GuestSpec& spec, Assignment& assignment) {
-    if (!format_rules::has_archive(assignment.format)) return;
-    const std::map<std::string, Set> known = sets();
-    const auto* set = set_for(known, spec, assignment);
-    if (!set || !(assignment.fresh || may_be_given(set->second, spec, assignment))) return;
+  state.on_new_guest(std::bind_front(&ArchiverSets::amend_new_guest, this));
+}
+
+void ArchiverSets::amend_new_guest(GuestSpec& spec, Assignment& assignment) const {
+  if (!format_rules::has_archive(assignment.format)) return;
+  const std::map<std::string, Set> known = sets();
+  const auto* set = set_for(known, spec, assignment);
+  std::string& named = spec.archive.value.set;
+  if (assignment.fresh && set) named = set->first;
+  if (assignment.fresh && named.empty()) {
+    // Another tenant's set may be dedicated to that one.
+    for (const GuestSpec* other : guests_of_absent_sets()) {
+      if (other->tenant == spec.tenant) named = other->archive.value.set;
+    }
+  }
+  if (set && may_be_given(set->second, spec, assignment))
     assignment.archivers = set->second.for_assignment();
-    if (assignment.fresh) spec.archive.value.set = set->first;
-  });
+}
+
+std::vector<const GuestSpec*> ArchiverSets::guests_of_absent_sets() const {
+  const std::map<std::string, Set> known = sets();
+  std::vector<const GuestSpec*> found;
+  for (const auto& [id, guest] : state_.guests()) {
+    const std::string& named = guest.record.spec.archive.value.set;
+    if (!named.empty() && !known.contains(named)) found.push_back(&guest.record.spec);
+  }
+  return found;
 }
 
 std::vector<cluster::ArchiverRecord> ArchiverSets::records() const {
@@ -71,16 +95,17 @@ std::vector<ArchiverStatus> ArchiverSets::status() const {
   std::vector<ArchiverStatus> status;
   for (const cluster::ArchiverRecord& record : records()) {
     const auto watch = watches_.find({record.id, record.address});
-    const auto health = watch == watches_.end() ? std::nullopt : watch->second.health();
-    status.push_back(health ? ArchiverStatus{record, true, health->guests, health->bytes}
-                            : ArchiverStatus{record});
+    const auto answer = watch == watches_.end() ? std::nullopt : watch->second.answer();
+    status.push_back(answer
+                         ? ArchiverStatus{record, true, answer->health.guests, answer->health.bytes}
+                         : ArchiverStatus{record});
   }
   return status;
 }
 
 bool ArchiverSets::answers(const ArchiverAddress& archiver) const {
   const auto watch = watches_.find(archiver);
-  return watch != watches_.end() && watch->second.health();
+  return watch != watches_.end() && watch->second.answer();
 }
 
 const std::pair<const std::string, ArchiverSets::Set>* ArchiverSets::set_for(
@@ -111,6 +136,35 @@ bool ArchiverSets::can_archive(const GuestSpec& new_guest) const {
   return format_rules::has_archive(state_.format()) && set_for(sets(), new_guest, {}) != nullptr;
 }
 
+// One small disk does not hold up a set, as one lost archiver does not.
+bool ArchiverSets::has_room(const Set& set, const std::string& tenant, uint64_t module_size) const {
+  size_t roomy = 0, full = 0;
+  for (const ArchiverAddress& member : set.members) {
+    if (!answers(member)) continue;
+    const archive::AskRoom::Answer& room = *watches_.at(member).answer();
+    const auto use = std::ranges::find(room.uses, tenant, &archive::AskRoom::Use::tenant);
+    ++((use == room.uses.end() ? 0 : use->bytes) + module_size <= room.spare ? roomy : full);
+  }
+  return full == 0 || roomy >= archive_quorum(set.size);
+}
+
+Outcome<> ArchiverSets::check_room(const GuestSpec& spec, uint64_t module_size) const {
+  const std::map<std::string, Set> known = sets();
+  const auto* best = set_for(known, spec, {});
+  if (!best || module_size == 0) return {};
+  for (const auto& [name, set] : known) {
+    // A new guest's id, which it has yet to get, chooses among sets of one kind.
+    const bool may_get =
+        spec.archive.value.set.empty() ? set.tenant == best->second.tenant : name == best->first;
+    if (!may_get || has_room(set, spec.tenant, module_size)) continue;
+    return refuse(Refusal::Kind::kNoRoom,
+                  "the archivers have no room for more of this tenant's modules and stopped "
+                  "guests: wait until earlier ones expire, or give the archivers larger disks "
+                  "or a shorter --keep-stopped");
+  }
+  return {};
+}
+
 Archiving ArchiverSets::archiving_of(const Guest& guest) const {
   const Assignment& assignment = guest.assignment();
   const Archiving recorded = tercet::archiving_of(guest.record.spec, assignment);
@@ -118,7 +172,9 @@ Archiving ArchiverSets::archiving_of(const Guest& guest) const {
     return recorded;
   // Settings of format 3 name no set, so only the log tells that such a guest had one.
   const bool is_fed = guest.report && !guest.report->archive.value.behind.empty();
-  return is_fed || set_for(sets(), guest.record.spec, assignment) ? Archiving::kUnknown : recorded;
+  const bool may_get_a_set =
+      set_for(sets(), guest.record.spec, assignment) || !guests_of_absent_sets().empty();
+  return is_fed || may_get_a_set ? Archiving::kUnknown : recorded;
 }
 
 void ArchiverSets::tick() {
@@ -130,8 +186,10 @@ void ArchiverSets::tick() {
   const std::vector<ArchiverAddress> listed = all();
   std::erase_if(watches_,
                 [&](const auto& watch) { return std::ranges::count(listed, watch.first) == 0; });
-  for (const ArchiverAddress& each : listed)
-    watches_.try_emplace(each, context_.loop, context_.network, each);
+  for (const ArchiverAddress& each : listed) {
+    const auto watch = watches_.try_emplace(each, context_.loop, context_.network, each).first;
+    if (archive::knows_all_messages(state_.format())) watch->second.ask_for_room();
+  }
 
   assign_sets(known);
   raise_refused_epochs();

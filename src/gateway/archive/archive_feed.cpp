@@ -70,12 +70,23 @@ void ArchiveFeed::reassign(const Assignment& assignment) {
                              : Follower{.archiver = archiver, .caught_up_at = loop_.now()});
   }
 
+  archive::Roster roster{assignment.version};
+  for (const Follower& follower : followers_) roster.ids.push_back(follower.archiver.id);
+  if (archive::knows_all_messages(assignment.format) && roster.ids != roster_.ids) {
+    roster_ = std::move(roster);
+    send_to_all(roster_);
+  }
+
   const uint64_t revised = checksum(encode(spec_));
   if (std::exchange(spec_checksum_, revised) == revised) return;
   revised_at_ = loop_.now();
+  send_to_all(archive::ReviseSpec{spec_});
+}
+
+void ArchiveFeed::send_to_all(const archive::FromGateway& message) {
   for (const Follower& follower : followers_) {
     if (follower.state != Follower::State::kClosed)
-      links_.send(follower.archiver, spec_, epoch_, archive::ReviseSpec{spec_});
+      links_.send(follower.archiver, spec_, epoch_, message);
   }
 }
 
@@ -196,6 +207,7 @@ void ArchiveFeed::open(Follower& follower) {
   follower.state = Follower::State::kOpening;
   links_.send(follower.archiver, spec_, epoch_,
               archive::OpenFeed{spec_, sequencer_.commit_index()});
+  if (!roster_.ids.empty()) links_.send(follower.archiver, spec_, epoch_, roster_);
 }
 
 void ArchiveFeed::send_entries(Follower& follower, Haste haste) {

@@ -93,6 +93,7 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
   void copy_new_entries();
   void open(Follower& follower);
   void close_feeds();
+  void send_to_all(const archive::FromGateway& message);
   bool is_prefix_of_log(const archive::StoredLog& stored) const;
   void on_stored(Follower& follower, const archive::StoredLog& stored);
   enum class Haste { kMayGather, kNow, kLastChance };
@@ -114,6 +115,7 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
 
   bool is_listed_ = false;  // The spec or an assignment has said that it has archivers.
   std::vector<Follower> followers_;
+  archive::Roster roster_;  // Empty while archivers may not know the message.
   std::vector<Member> seats_;
   uint64_t spec_checksum_ = 0;
   protocol::EntryLog<EntryNote> log_;

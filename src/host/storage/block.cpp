@@ -39,9 +39,11 @@ uint64_t claimed_block_size(ByteView header) {
   return kBlockHeaderSize + fixed_at<uint32_t>(header, 0);
 }
 
+Chain claimed_chain(ByteView header) { return fixed_at<Chain>(header, 4); }
+
 std::optional<Block> parse_block(ByteView in, Chain before) {
   if (in.size() < kBlockHeaderSize || in.size() < claimed_block_size(in)) return std::nullopt;
-  const Block block{in.substr(kBlockHeaderSize, fixed_at<uint32_t>(in, 0)), fixed_at<Chain>(in, 4)};
+  const Block block{in.substr(kBlockHeaderSize, fixed_at<uint32_t>(in, 0)), claimed_chain(in)};
   if (checksum(block.payload, before) != block.chain) return std::nullopt;
   return block;
 }

@@ -23,6 +23,9 @@ Chain append_block(Bytes& out, Chain before, ByteView payload);
 // What the block that begins with `header` claims as its size, the header included.
 uint64_t claimed_block_size(ByteView header);
 
+// Requires: `header` is whole.
+Chain claimed_chain(ByteView header);
+
 struct Block {
   ByteView payload;
   Chain chain = 0;

@@ -49,10 +49,11 @@ class WriteAheadLog {
 
   // Replays the blocks in order, up to the first that is torn or damaged. That one and all after
   // it are gone for good, so a damaged log is merely an old one. All that was replayed is durable.
-  // `accept` is asked after the last block. If it fails, nothing has been written.
+  // `accept` is asked after the last block. If it fails, nothing has been written. It is told if
+  // the log is seen to go on after the bad block, which no crash can cause.
   static Result<std::unique_ptr<WriteAheadLog>> open(
       Disk& disk, Options options, const Visitor& visit,
-      const std::function<Result<>()>& accept = nullptr);
+      const std::function<Result<>(bool is_damaged)>& accept = nullptr);
 
   // Writes one block of any size and syncs it. After one failure, every commit fails.
   Result<Segment> commit(ByteView block);
@@ -83,7 +84,8 @@ class WriteAheadLog {
   Segment current_ = 0;
   std::map<Segment, uint64_t> ends_;  // Of the segments from the oldest to the current one.
   Segment spares_ = 0;  // Discarded files, already named as the segments after the current one.
-  bool busy_ = false;   // The segment before the current one was filled.
+  bool is_damaged_ = false;
+  bool busy_ = false;  // The segment before the current one was filled.
 
   std::unique_ptr<File> file_;  // Of the current segment. Null if the next commit begins one.
   uint64_t end_ = 0;            // Where its next block goes.

@@ -3,6 +3,7 @@
 //   gateway                     archiver
 //   FeedLink           ->
 //   OpenFeed           ->                     once for each guest and link
+//   Roster             ->                     then, and whenever it changes
 //                      <-       StoredLog     where its copy of the log ends
 //                      <-       LaterEpoch    in place of that, if it knows of one
 //   SavedEntries...    ->                     only entries that are saved, so none is taken back
@@ -18,11 +19,15 @@
 
 #include <variant>
 
+#include "common/base/format_rules.h"
 #include "common/model/assignment.h"
 #include "common/spec/spec.h"
 #include "protocol/archive/saved_entries.h"
 
 namespace tercet::archive {
+
+// An archiver of format 4 knows no message after CloseFeed, and no question after ReadColdPages.
+constexpr format_rules::Rule knows_all_messages{Format::kFifth};
 
 template <class Message>
 struct ForGuest {
@@ -56,7 +61,15 @@ struct CloseFeed {
   TERCET_FIELDS(saved)
 };
 
-using FromGateway = std::variant<OpenFeed, ReviseSpec, SavedEntries, SnapshotSuppliers, CloseFeed>;
+// The archivers among which the gateway counts its quorum. A restore must count among the same.
+struct Roster {
+  uint64_t version = 0;          // Of the guest's assignment.
+  std::vector<std::string> ids;  // Empty if they are not known.
+  TERCET_FIELDS(version, ids)
+};
+
+using FromGateway =
+    std::variant<OpenFeed, ReviseSpec, SavedEntries, SnapshotSuppliers, CloseFeed, Roster>;
 
 // All of it is durable.
 struct StoredLog {
@@ -98,7 +111,7 @@ struct SuccessionSummary {
   uint64_t generation = 0;                // Older ones are refused.
   std::optional<ReplayPoint> replayable;  // Empty until this archiver has caught up.
   bool has_the_time = false;              // That AskSuccessions names.
-  bool is_copy = false;  // `replayable` is that of a copy from S3, and vouches for nothing.
+  bool is_copy = false;  // `replayable` is from S3 or a damaged journal: no witness.
 
   TERCET_FIELDS(succession, tenant, born, generation, replayable, has_the_time, is_copy)
 };
@@ -116,6 +129,32 @@ struct AskHealth {
     TERCET_FIELDS(guests, bytes)
   };
   TERCET_FIELDS()
+};
+
+// AskHealth, and how full the disk is.
+struct AskRoom {
+  struct Use {
+    std::string tenant;
+    uint64_t bytes = 0;  // Of its modules and its stopped guests.
+    TERCET_FIELDS(tenant, bytes)
+  };
+  struct Answer {
+    AskHealth::Answer health;
+    uint64_t spare = 0;  // Free bytes, less a reserve for the logs of the guests that run.
+    std::vector<Use> uses;
+    TERCET_FIELDS(health, spare, uses)
+  };
+  TERCET_FIELDS()
+};
+
+struct AskRoster {
+  struct Answer {
+    std::optional<ReplayPoint> replayable;
+    Roster roster;
+    TERCET_FIELDS(replayable, roster)
+  };
+  GuestId succession;
+  TERCET_FIELDS(succession)
 };
 
 struct AskSuccessions {
@@ -218,7 +257,7 @@ struct ReadColdPages {
 struct ArchiverHello {
   std::string to;  // Addresses are reused, and one disk must never be counted as two.
   std::variant<FeedLink, AskHealth, AskSuccessions, AskSeal, AskReplay, AskFormerSites, ReadBlob,
-               AskCaughtUp, ReadColdPages>
+               AskCaughtUp, ReadColdPages, AskRoom, AskRoster>
       purpose;
   TERCET_FIELDS(to, purpose)
 };

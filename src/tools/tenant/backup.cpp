@@ -58,21 +58,23 @@ Result<> keep_only(uint32_t count, const fs::path& newest) {
 }
 
 // A guest that takes the name of a stopped one has a folder of its own, and so cannot push that
-// one's backups out. A tenant is not told ids, and its guests go by their names alone.
+// one's backups out. A tenant is not told ids, so its guests go by their instances.
 Result<> back_up_into_folder(const client::Cluster& cluster, const api::GuestView& guest,
                              const BackupArguments& options) {
   Result<Bytes> file = cluster.back_up(guest.name);
   TERCET_TRY(file);
   const Result<api::GuestView> now = cluster.guest(guest.name);
   TERCET_TRY(now);
-  if (now->id != guest.id)
+  if (now->id != guest.id || now->instance != guest.instance)
     return fail("it was stopped during this round, and another has its name");
-  const fs::path folder = fs::path(options.folder) /
-                          (guest.id == 0 ? guest.name : fmt::format("{}-{}", guest.name, guest.id));
+  const std::string identity = guest.id == 0 ? guest.instance : std::to_string(guest.id);
+  const fs::path folder =
+      fs::path(options.folder) / (identity.empty() ? guest.name : guest.name + '-' + identity);
   TERCET_TRY(make_private_folder(folder));
   const fs::path path = folder / name_for_now();
   TERCET_TRY(write_backup(std::move(*file), guest.name, path, options));
-  return keep_only(options.keep, path);
+  // A leader of an earlier release tells a tenant neither, so the others may be a namesake's.
+  return identity.empty() ? Result<>() : keep_only(options.keep, path);
 }
 
 Result<> back_up_all(const client::Cluster& cluster, const BackupArguments& options) {

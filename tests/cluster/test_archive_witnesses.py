@@ -1,0 +1,80 @@
+"""An archiver vouches only for a log that it has whole, and only among those who confirmed it."""
+
+from harness import wait_until
+from sites import SiteTest, flip_a_bit
+
+
+class DamagedJournals(SiteTest):
+    def setUp(self):
+        self.start(hosts=3, archivers=1).deploy("till", "payments", "--archive=all")
+        self.pay()
+        self.journal = max(self.archive_of("a1").glob("log-*"))
+        self.middle = len(self.journal.read_bytes().rstrip(b"\0")) + 100
+        for _ in range(9):
+            self.pay()
+
+    def check_that_only_force_restores(self):
+        self.open_new_site("a1")
+        self.assertIn("the journal is damaged", self.log_of("a1").read_text())
+        self.assertRefused(self.restore(), "can vouch")
+        self.launch("a1")
+        self.assertRefused(self.restore(), "can vouch")
+
+    def test_a_flipped_bit_is_not_taken_for_the_end(self):
+        self.lose_site()
+        flip_a_bit(self.journal, self.middle)
+        self.check_that_only_force_restores()
+        self.assertEqual(self.restore("--force").returncode, 0)
+        self.assertGreater(self.pay(), 1)
+
+    def test_nor_is_a_cut(self):
+        self.lose_site()
+        self.journal.write_bytes(self.journal.read_bytes()[:self.middle])
+        self.check_that_only_force_restores()
+
+    def test_it_vouches_again_for_a_guest_that_it_has_fetched(self):
+        self.end("a1")
+        flip_a_bit(self.journal, self.middle)
+        self.launch("a1")
+        self.assertEqual(self.pay(), 11)
+        self.lose_site()
+        self.open_new_site("a1")
+        self.assertRestores(11)
+
+
+class Rosters(SiteTest):
+    def test_a_set_of_too_many_needs_most_of_them_all(self):
+        cluster = self.start(hosts=3, archivers=6)
+        self.launch(*cluster.ids("a"), flags=["--set=one"])
+        cluster.deploy("till", "payments", "--archive=all")
+        self.pay()
+        self.await_archived()
+        self.end("a1", "a2")
+        self.pay()
+        self.lose_site()
+        self.open_new_site()
+        self.launch("a1", "a2", flags=["--set=one"])
+        self.assertRefused(self.restore(), "2 of the 6 archivers")
+        self.launch("a3", "a4", flags=["--set=one"])
+        self.assertRestores(2)
+
+    def test_an_archiver_that_was_replaced_is_no_witness(self):
+        cluster = self.start(hosts=3, archivers=6)
+        self.forget("a4", "a5", "a6")
+        self.launch("a1", "a2", "a3", flags=["--set=one"])
+        cluster.deploy("till", "payments", "--archive=all")
+        self.await_archived()
+        self.forget("a3")
+        self.launch("a4", flags=["--set=one"])
+        wait_until("it has a4", lambda: "a4" in cluster.guest("till")["archive"]["archivers"])
+        self.end("a2")
+        self.pay()
+        self.end("a1")
+        self.launch("a2", flags=["--set=one"])
+        self.pay()
+        self.lose_site()
+        self.open_new_site()
+        self.launch("a1", "a3", flags=["--set=one"])
+        self.assertRefused(self.restore(), "1 of the 3 archivers")
+        self.launch("a4", flags=["--set=one"])
+        self.assertRestores(2)
