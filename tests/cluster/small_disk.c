@@ -1,4 +1,4 @@
-// Preloaded into a node, it makes a folder's disk seem to have 64 MiB, and nothing else on it.
+// Preloaded into a node, it makes a folder's disk seem to have 60 MiB, and nothing else on it.
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <sys/stat.h>
@@ -7,7 +7,7 @@
 int statvfs(const char* path, struct statvfs* disk) {
   DIR* folder = opendir(path);
   if (!folder) return -1;
-  const off_t size = 64 << 20;
+  const off_t size = 60 << 20;
   off_t left = size;
   for (struct dirent* entry; (entry = readdir(folder));) {
     struct stat file;

@@ -23,7 +23,7 @@ class Calendars(SiteTest):
 class SmallDisks(SiteTest):
     def setUp(self):
         self.start(hosts=3, archivers=1)
-        self.launch("a1", preload="small_disk")
+        self.launch("a1", flags=["--close-every=1s"], preload="small_disk")
 
     def new_build(self):
         """With a custom section of 8 MiB."""
