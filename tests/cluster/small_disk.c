@@ -7,11 +7,12 @@
 int statvfs(const char* path, struct statvfs* disk) {
   DIR* folder = opendir(path);
   if (!folder) return -1;
+  const int opened = dirfd(folder);
   const off_t size = 60 << 20;
   off_t left = size;
   for (struct dirent* entry; (entry = readdir(folder));) {
     struct stat file;
-    if (fstatat(dirfd(folder), entry->d_name, &file, 0) == 0) left -= file.st_size;
+    if (opened >= 0 && fstatat(opened, entry->d_name, &file, 0) == 0) left -= file.st_size;
   }
   if (left < 0) left = 0;
   *disk = (struct statvfs){

@@ -90,6 +90,8 @@ void Upgrader::start(UpgradeOrder order, Done<GuestStatus> done) {
   if (std::ranges::count_if(callers_, is_rival) >= kMaxCallersOfGuest) {
     return done(refuse(Kind::kNotYet, "{} is being upgraded already", order.from.name));
   }
+  if (const Outcome<> room = archivers_.check_room(order.from, order.wasm.size()); !room)
+    return done(tl::unexpected(room.error()));
   const SharedBytes wasm(std::move(order.wasm));
   const Place caller = callers_.emplace(callers_.end());
   caller->order = std::move(order);
@@ -201,7 +203,6 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
   const bool by_tenant = !order.by.tenant.empty();
   if (by_tenant) TERCET_TRY(quotas_.check(spec));
   TERCET_TRY(check_room(*guest, spec, by_tenant));
-  TERCET_TRY(archivers_.check_room(spec, order.wasm.size()));
   return record;
 }
 
