@@ -90,6 +90,8 @@ void Upgrader::start(UpgradeOrder order, Done<GuestStatus> done) {
   if (std::ranges::count_if(callers_, is_rival) >= kMaxCallersOfGuest) {
     return done(refuse(Kind::kNotYet, "{} is being upgraded already", order.from.name));
   }
+  if (const Outcome<> room = archivers_.check_room(order.from, order.wasm.size()); !room)
+    return done(tl::unexpected(room.error()));
   const SharedBytes wasm(std::move(order.wasm));
   const Place caller = callers_.emplace(callers_.end());
   caller->order = std::move(order);
