@@ -61,6 +61,17 @@ bool is_well(const Observation& seen, const Guest& guest, const HostId& seat) {
          need_of(seen, guest, seat).need < Need::kSlow;
 }
 
+// Under a new gateway every seat is catching up, for as long as a slow request lasts.
+RealTime behind_the_others_since(const Guest& guest, const Guest::ReplicaStatus& status) {
+  if (status.state != ReplicaState::kCatchingUp) return status.unsound_since;
+  std::optional<RealTime> first_vote;
+  for (const Member& other : guest.assignment().seats) {
+    const RealTime since = guest.replica_on(other.host).since;
+    if (guest.votes_on(other.host)) first_vote = std::min(first_vote.value_or(since), since);
+  }
+  return std::max(status.unsound_since, first_vote.value_or(status.unsound_since));
+}
+
 bool is_worth_waiting_for(const Observation& seen, const Guest& guest, const HostId& seat) {
   const Guest::ReplicaStatus status = guest.replica_on(seat);
   const bool is_down = status.state == ReplicaState::kDown;
@@ -72,8 +83,9 @@ bool is_worth_waiting_for(const Observation& seen, const Guest& guest, const Hos
   const Duration patience = status.state == ReplicaState::kCatchingUp
                                 ? timings::kCatchUpPatience + mib * timings::kCatchUpPatiencePerMib
                                 : timings::kLost + mib * timings::kFourthSeatPatiencePerMib;
-  const RealTime since = status.state == ReplicaState::kVoting ? seen.health.disk_changed_at(seat)
-                                                               : status.unsound_since;
+  const RealTime since = status.state == ReplicaState::kVoting
+                             ? seen.health.disk_changed_at(seat)
+                             : behind_the_others_since(guest, status);
   return seen.now - since < patience;
 }
 

@@ -152,7 +152,8 @@ ReplicaState Stage::state_of(const Gateway& gateway, GuestId guest, const Member
   const auto host = hosts.find(member.host.value);
   if (host == hosts.end() || member.is_vacated() || gateway.unreachable.contains(host->first))
     return ReplicaState::kDown;
-  if (!host->second.hosts(guest)) return ReplicaState::kCatchingUp;
+  if (!host->second.hosts(guest) || replaying.contains(member.host))
+    return ReplicaState::kCatchingUp;
   if (const auto ailment = ailments.find(guest); ailment != ailments.end()) {
     const Assignment& assignment = gateway.guests.at(guest);
     if (member == assignment.seats.front()) return ailment->second.first_seat;

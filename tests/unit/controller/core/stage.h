@@ -130,6 +130,7 @@ class Stage : public testing::Test {
   std::map<std::string, std::string> zone_of;
   std::map<GuestId, UpgradeOutcome> upgrade_outcomes;
   std::map<GuestId, uint16_t> snapshot_mib;
+  std::set<HostId> replaying;
   std::set<GuestId> failed_to_start;
   std::set<GuestId> stranded;
   std::set<GuestId> slow_to_repeat;

@@ -119,6 +119,19 @@ TEST_F(FourSeats, ADeadOneIsRetiredAtOnceAndAnotherIsBuilt) {
   EXPECT_EQ(learners_added, 0);
 }
 
+TEST_F(FourSeats, TheLastToEndALongReplayHasItsTimeFromWhenTheOthersVote) {
+  start_cluster(6);
+  ASSERT_TRUE(ask_for_four("shop"));
+  const std::vector<HostId> before = seats();
+  replaying = {before.begin(), before.end()};
+  wait(20s);
+  replaying = {before.front()};
+  wait(10s);
+  EXPECT_EQ(seats(), before);
+  wait(10s);
+  EXPECT_NE(seats(), before);
+}
+
 TEST_F(FourSeats, ASlowOneIsKeptForAsLongAsACopyWouldTake) {
   start_cluster(6);
   snapshot_mib[ask_for_four("shop").value().spec.id] = 500;
