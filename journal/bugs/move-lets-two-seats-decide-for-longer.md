@@ -12,4 +12,4 @@ Found by: a model's outside check of the core.
 
 **Test.** `Handovers.GiveASilentSeatOnlyWhatIsLeftOfItsBound`
 
-**Cost.** A field of format 5. The time between that report and the new epoch, in which nothing is decided, is not counted.
+**Cost.** One more field in an assignment. The time between that report and the new epoch, in which nothing is decided, is not counted.

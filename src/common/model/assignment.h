@@ -78,10 +78,12 @@ struct Takeover {
   Duration leak_debt{};
   // Those that have had the guest last, oldest first. Each may still have one of its calls open.
   std::vector<GatewayId> former_gateways;
+  // Of the slowest seat, if `is_clean`. It counts towards that seat's bound in the new epoch.
+  Duration longest_lag{};
 
   bool operator==(const Takeover&) const = default;
   TERCET_FIELDS(is_excused, saved, is_clean, third_seat_wait, awaits_last_gateway, slips, slip_debt,
-                leak_debt, former_gateways)
+                leak_debt, former_gateways, longest_lag)
 };
 
 inline void add_former_gateway(std::vector<GatewayId>& former, const GatewayId& gateway) {

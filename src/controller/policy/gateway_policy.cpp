@@ -1,6 +1,7 @@
 #include "controller/policy/gateway_policy.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 
 #include "common/base/format_rules.h"
@@ -180,12 +181,19 @@ Takeover describe_takeover(const Observation& seen, const Handover& handover) {
       handover.cause == Handover::Cause::kPlanned || handover.cause == Handover::Cause::kOrdered;
   std::vector<GatewayId> former = guest.assignment().takeover.former_gateways;
   add_former_gateway(former, last);
+  const bool is_clean = report && report->is_handed_over.value;
+  Duration longest_lag{};
+  if (is_clean) {
+    for (const auto& seat : report->replicas | std::views::take(guest.assignment().seats.size()))
+      longest_lag = std::max(longest_lag, seat.lag);
+  }
   return {.is_excused = handover.is_excused(),
-          .is_clean = report && report->is_handed_over.value,
+          .is_clean = is_clean,
           .third_seat_wait = are_all_heard ? std::max(0ns, timings::kThirdSeatWait - outage) : 0ns,
           // One that is stopping never serves on.
           .awaits_last_gateway = is_planned && !seen.health.is_leaving(last),
-          .former_gateways = std::move(former)};
+          .former_gateways = std::move(former),
+          .longest_lag = longest_lag};
 }
 
 std::optional<Handover> review_gateway(const Observation& seen, const Guest& guest) {

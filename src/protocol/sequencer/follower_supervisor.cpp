@@ -33,7 +33,7 @@ void FollowerSupervisor::on_reassigned(const ProgressTracker::Change& change, Re
 }
 
 void FollowerSupervisor::presume_carried_over_seats_vote(RealTime now) {
-  tracker_.presume_voting(carried_over_, now);
+  tracker_.presume_voting(carried_over_, now - parts_.assignment.takeover.longest_lag);
   if (carried_over_.any()) tracker_.trace_seats(parts_.timing, parts_.tracer);
 }
 

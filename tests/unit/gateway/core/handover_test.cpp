@@ -16,7 +16,10 @@ class Handovers : public Stage {
   }
   void move() {
     const GuestReport last = quiesce();
-    assignment.takeover = {.saved = last.saved.value, .is_clean = last.is_handed_over.value};
+    assignment.takeover = {
+        .saved = last.saved.value,
+        .is_clean = last.is_handed_over.value,
+        .longest_lag = std::ranges::max(last.replicas, {}, &ReplicaReport::lag).lag};
     start_gateway();
   }
 };
@@ -35,6 +38,17 @@ TEST_F(Handovers, LeaveASeatThatStaysSilentToBeFoundDown) {
   move();
   world.scheduler.run_for(protocol::kMaxGap + 100ms);
   EXPECT_EQ(report().replicas[0].state, ReplicaState::kDown);
+  EXPECT_FALSE(is_answered(send()));
+}
+
+TEST_F(Handovers, GiveASilentSeatOnlyWhatIsLeftOfItsBound) {
+  call();
+  machines[0].process->loop.pause_for(1h);
+  call();
+  world.scheduler.run_for(1200ms);
+  move();
+  EXPECT_TRUE(is_answered(send(), 200ms));
+  world.scheduler.run_for(900ms);
   EXPECT_FALSE(is_answered(send()));
 }
 
