@@ -4,12 +4,12 @@ Script: `new-namesake-takes-a-siblings-call-again`
 
 Found by: a model's outside check of earlier checks' leads.
 
-**How it showed.** Two guests made one debit.
+**How it showed.** Two guests of one name both made a debit.
 
-**Cause.** The callee's id was forgotten with the gateway.
+**Cause.** Only the gateway that sent a call knew its callee's id.
 
-**Mend.** An inherited call is not sent to a guest that is no restore and was born after the call.
+**Mend.** In part: an inherited call ends as unknown if its callee is no restore, and was born after the call was made. That compares a controller's calendar with the caller's. To bind the call to an id, the caller's log and state would have to hold that id before the first sending.
 
-**Test.** `AnInheritedCallIsNotSentToANewerNamesake`
+**Test.** `AnInheritedCallIsNotSentToANewerNamesake`. `cluster.open_gateway` has the wrong calendar.
 
-**Cost.** It compares the leader's calendar with the caller's, so a wrong one misleads it.
+**Cost.** If that calendar was ahead, an inherited call ends as unknown for as long.

@@ -18,9 +18,10 @@ class LongAnswers(Outside.Handler):
 
 
 class PlannedSteps(ShopTest):
-    def order_during(self, step, *flags, via=("g1", "g2"), count=10):
+    def order_during(self, step, timeout_ms=60_000, via=("g1", "g2"), count=10):
         """The statuses of orders with no key, which the bank answers only after the step."""
-        self.open_shop("shop", "--gateway=g1", "--reply-timeout=120s", *flags, bank_honours_keys=False)
+        self.cluster.deploy("shop", "checkout", f"--env=ISSUER_URL={self.bank.origin}/", f"--env=TIMEOUT_MS={timeout_ms}",
+                            "--allow-call", self.bank.origin, "--gateway=g1", "--reply-timeout=120s")
         urls = [self.cluster.nodes[gateway]["url"] + "/g/shop" for gateway in via]
         for url in urls:
             wait_until("each gateway serves", lambda: request("GET", url + "/approved").status == 200)
@@ -78,7 +79,7 @@ class PlannedSteps(ShopTest):
             time.sleep(11)
             cluster.send(signal.SIGCONT, "h1", "h2")
 
-        self.assertEqual(self.order_during(pause, "--env=TIMEOUT_MS=10000", via=["g1"], count=100), [200] * 100)
+        self.assertEqual(self.order_during(pause, 10_000, via=["g1"], count=100), [200] * 100)
 
     def bill_during(self, step, gateway, *flags, count=1):
         self.cluster.deploy("shop", "biller", f"--env=BANK={self.bank.origin}/", "--allow-call", self.bank.origin,

@@ -59,7 +59,7 @@ class UploadPacer {
   // A client that gives up while its body is unread is found out only after its turn: its close is
   // behind that body. If such clients try again, they keep the line long, and every turn goes to
   // one that has gone. So once most of a long line's bytes have been wasted for kLongestWait, the
-  // line is held to this, until it has emptied.
+  // line is held to this, and then to less if that goes on, until it has emptied.
   static constexpr Duration kStandingWait = 1s;
   // Each gateway holds a guest's uploads to its allowance. What several pass on together may be
   // this far beyond it.
@@ -76,15 +76,17 @@ class UploadPacer {
     Allowance passed_in_lumps;
     RealTime counting_since;
     size_t wasted = 0;
-    bool is_standing = false;
+    Duration longest_wait = kLongestWait;
 
     std::optional<RealTime> take(size_t bytes, uint32_t rate, RealTime now) {
       const Duration wait = turns.turn_of(Allowance::paid_ahead(bytes), rate, now) - now;
-      if (wait <= kStandingWait || now - counting_since > kLongestWait)
-        counting_since = now, wasted = 0;
       const size_t half_of_all = (size_t{rate} << 20) * (kLongestWait / 1s) / 2;
-      is_standing = wait > 0ns && (is_standing || wasted > half_of_all);
-      if (wait > (is_standing ? kStandingWait : kLongestWait)) return std::nullopt;
+      if (wasted > half_of_all)
+        longest_wait = std::clamp(longest_wait / 4, kStandingWait / 4, kStandingWait);
+      if (wait == 0ns) longest_wait = kLongestWait;
+      if (wait == 0ns || wasted > half_of_all || now - counting_since > kLongestWait)
+        counting_since = now, wasted = 0;
+      if (wait > longest_wait) return std::nullopt;
       return turns.take_on_credit(bytes, rate, now);
     }
   };

@@ -20,6 +20,7 @@
 #include "gateway/main/heap_grower.h"
 #include "gateway/main/review_routes.h"
 #include "gateway/main/tenant_routes.h"
+#include "gateway/relay/passed_share.h"
 #include "gateway/relay/relay.h"
 #include "gateway/threads/client_threads.h"
 #include "node/core/node.h"
@@ -338,6 +339,11 @@ class GatewayRole final : public node::NodeRole {
             [this](const CallId& call) {
               asked_of_calls_at_ = node_.loop().now();
               return gateway_.news_of(call);
+            },
+            [this](GuestId guest) {
+              const bool has_share = passed_share_.admit_passed(guest, node_.loop().now());
+              if (!has_share) gateway_.count_shed(guest);
+              return has_share;
             }};
   }
 
@@ -496,7 +502,11 @@ class GatewayRole final : public node::NodeRole {
     const auto tls = certificates_ ? certificates_->tls() : nullptr;
     auto clients = ClientThreads::start(
         node_.loop(), routes_, {options_.listen, tls, options_.threads},
-        {std::bind_front(&Gateway::submit, &gateway_),
+        {[this](GuestId guest, const ClientInput& input, Await await, Respond respond,
+                Arrival arrival) {
+           passed_share_.count_direct(guest, node_.loop().now());
+           gateway_.submit(guest, input, await, std::move(respond), arrival);
+         },
          std::bind_front(&Gateway::count_shed, &gateway_),
          std::bind_front(&Gateway::on_clients_read, &gateway_),
          [this](const Withdrawal& withdrawal) { relay_->withdraw(withdrawal); }});
@@ -556,6 +566,7 @@ class GatewayRole final : public node::NodeRole {
   std::unique_ptr<net::SiteCertificates> certificates_;
   std::unique_ptr<ClientThreads> clients_;
   std::optional<net::Poller::StayAwake> vigil_;
+  PassedShare passed_share_{[this] { return clients_->longest_queue(); }};
   std::optional<Relay> relay_;
   std::optional<cluster::GatewayAgent> agent_;
   std::optional<DirectoryAge> directory_age_;

@@ -18,6 +18,8 @@ constexpr Duration kWatchfulFor = 10s;
 constexpr Duration kUnusedLinkLife = 10min;
 // For the others to hear that we are leaving, and for what they had sent by then to arrive.
 constexpr Duration kNotice = 100ms;
+// Its connection rests meanwhile: see AdmissionControl.
+constexpr Duration kLateRefusal = 800ms;
 // A batch is in the order of its connections. Those of other gateways follow the owner's own.
 constexpr int kTagShift = 48;
 
@@ -58,6 +60,12 @@ void Relay::pass_on(GuestId guest, Epoch ended, const ClientInput& input, Await 
 void Relay::take(const PassedRequest& request, AcceptedToken token, Respond respond) {
   ++counters_.taken;
   note_activity();
+  if (request.await != Await::kClaimedReply && handler_.has_share &&
+      !handler_.has_share(request.guest)) {
+    return respond({.verdict = Verdict::kUnavailable,
+                    .reason = "The gateway is overloaded",
+                    .leave_at = loop_.now() + kLateRefusal});
+  }
   if (!handler_.admits(request.guest, size_of(request.input), loop_.now() - request.due)) {
     return respond(
         {.verdict = Verdict::kRateLimited, .reason = "over the guest's allowance of bytes"});

@@ -43,6 +43,8 @@ class Relay {
     std::function<bool(GuestId, uint64_t token)> accepts;
     // Optional. OutboundCaller::news_of.
     RelayListener::NewsOf news_of;
+    // Optional. PassedShare::admit_passed.
+    std::function<bool(GuestId)> has_share;
   };
 
   // `id` is this gateway's. `allowance` is for each way of a hop.

@@ -90,10 +90,11 @@ bool ClientThread::admits(GuestId guest, const front::Caller& caller, const Arri
   using enum AdmissionControl::Choice;
   const auto choice = admission_.choose(
       guest, {arrival, loop_.poller().peer_has_ended, server_->is_nearly_full()}, loop_.now());
-  if (choice == kTake) return true;
+  if (choice == kTake && !batcher_.refuses(guest)) return true;
   if (choice == kRefuseAndClose) caller.responder.wind_down();
-  const RealTime due =
-      choice == kRefuseLate ? admission_.rest_ends(guest, arrival.connection) : arrival.time;
+  const RealTime due = choice == kRefuseLate ? admission_.rest_ends(guest, arrival.connection)
+                       : choice == kTake     ? arrival.time + AdmissionControl::kRest
+                                             : arrival.time;
   departures_.add_unscheduled(due, [caller] {
     caller({.verdict = Verdict::kUnavailable, .reason = "The gateway is overloaded"});
   });

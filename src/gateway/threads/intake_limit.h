@@ -4,6 +4,9 @@
 // the core, every guest would wait behind a flood. So while the core is behind they are left in
 // their sockets, which are read in fair shares, and where a flood waits behind itself. A
 // few more are read all the while, of guests that ask for little.
+//
+// A core may stay behind whatever is left unread. After a second, the others' requests are read
+// again, but only to be refused, which needs nothing of the core.
 #pragma once
 
 #include <algorithm>
@@ -21,7 +24,10 @@ class IntakeLimit {
     size_t untaken_bytes = 0;
   };
 
-  size_t per_tick() const { return is_paused_ ? 0 : limit_; }
+  bool is_paused() const { return is_paused_; }
+  bool is_full() const { return is_full_; }
+  bool refuses() const { return refuses_; }
+  size_t per_tick() const { return refuses_ ? kMost : is_paused_ ? 0 : limit_; }
   size_t per_tick_with_the_quiet() const { return per_tick() + (is_full_ ? 0 : kLeast / 2); }
 
   // After each tick: how many were read for it.
@@ -31,9 +37,11 @@ class IntakeLimit {
       last_paused_ = now;
     } else if (!is_paused_) {
       limit_ = std::min(kMost, limit_ + limit_ / 32);
-    } else if (last_paused_ + kMemory > now) {
-      limit_ = std::max(kLeast, std::min(limit_, taken) * 3 / 4);
+    } else {
+      paused_since_ = now;
+      if (last_paused_ + kMemory > now) limit_ = std::max(kLeast, std::min(limit_, taken) * 3 / 4);
     }
+    refuses_ = is_paused_ && now - paused_since_ > kLongestRest;
   }
 
  private:
@@ -45,7 +53,11 @@ class IntakeLimit {
   // One pause may be a stall, which must leave no limit behind. Two so close are too much work.
   static constexpr Duration kMemory = 250ms;
 
+  static constexpr Duration kLongestRest = 1s;
+
   size_t limit_ = kMost;
+  RealTime paused_since_;
+  bool refuses_ = false;
   bool is_paused_ = false;
   bool is_full_ = false;
   RealTime last_paused_ = RealTime::min();

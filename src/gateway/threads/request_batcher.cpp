@@ -55,7 +55,7 @@ void RequestBatcher::add(RequestParcel::Item item, const ClientInput& input, Rea
 void RequestBatcher::count_request(GuestId guest) {
   const net::Party party = net::party_of(guest);
   // A flood gets in during a rest by way of new connections.
-  if (limit_.per_tick() == 0 && !quiet_.contains(party, pass_at_)) {
+  if (limit_.is_paused() && !quiet_.contains(party, pass_at_)) {
     quiet_.count_request(net::Party::kUnidentified, pass_at_);
   }
   quiet_.count_request(party, pass_at_);
@@ -64,6 +64,13 @@ void RequestBatcher::count_request(GuestId guest) {
 
 bool RequestBatcher::excepts(net::Party party) const {
   return taken_ < limit_.per_tick_with_the_quiet() && quiet_.contains(party, pass_at_);
+}
+
+bool RequestBatcher::refuses(GuestId guest) {
+  if (!limit_.refuses() || (!limit_.is_full() && quiet_.contains(net::party_of(guest), pass_at_)))
+    return false;
+  count_request(guest);
+  return true;
 }
 
 void RequestBatcher::note_shed(GuestId guest) {

@@ -33,6 +33,8 @@ class RequestBatcher {
   void withdraw(Withdrawal withdrawal);
   // Whether this party is to be read although the thread rests.
   bool excepts(net::Party party) const;
+  // If so, it counts the request as read. See IntakeLimit.
+  bool refuses(GuestId guest);
 
  private:
   void count_request(GuestId guest);

@@ -22,6 +22,12 @@ void HeldSpans::add(HeldSpan span) {
   last = {std::min(last.from, span.from), std::max(last.until, span.until)};
 }
 
+void HeldSpans::add_standing_wait(HeldSpan span, Duration wait) {
+  if (wait <= least_delay_) return;
+  for (VirtualTime start = round_down(span.from, wait); start < span.until; start += wait)
+    add({std::max(span.from, start + least_delay_), std::min(span.until, start + wait)});
+}
+
 std::vector<HeldSpan> HeldSpans::take(VirtualTime horizon) {
   std::vector<HeldSpan> all = ended_;
   for (const std::optional<VirtualTime>& since : since_) {

@@ -8,8 +8,8 @@
 //
 //   1. A span is in the entry that grants its time, so no replica has run past it.
 //   2. A guest with an open call can measure a span. So for a guest on a schedule, both ends follow
-//      from counted slips or from its gateway's failure. Where entries cut a span does depend on
-//      the hosts, and replica::HeldClock hides that.
+//      from counted slips, its own large bodies or its gateway's failure. Where entries cut a span
+//      does depend on the hosts, and replica::HeldClock hides that.
 #pragma once
 
 #include <array>
@@ -42,6 +42,9 @@ class HeldSpans {
   void begin(HoldCause cause, VirtualTime from);
   void end(HoldCause cause, VirtualTime until);
   void add(HeldSpan span);
+  // Every output of this span waits for `wait`. All but least_delay() of each such wait is held, so
+  // that the guest's clock is slow, and does not stand for as long as large bodies keep coming.
+  void add_standing_wait(HeldSpan span, Duration wait);
 
   // What is held between the last horizon and this one, in order and with gaps between.
   std::vector<HeldSpan> take(VirtualTime horizon);

@@ -32,6 +32,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <set>
 
@@ -110,6 +111,7 @@ class ReleaseGate {
                      meter_ ? meter_->rung(now) : 0});
   }
   const Hold& hold() const { return hold_; }
+  std::array<Hold, 2> holds_for_large_bodies() const { return {for_large_body_, for_long_output_}; }
   // From the log of an earlier gateway.
   void inherit(const Hold& hold) { hold_ = hold; }
 

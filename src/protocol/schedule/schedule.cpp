@@ -419,7 +419,15 @@ bool Schedule::is_metered(const std::optional<ReleaseGate::Try>& attempt) const 
 
 VirtualTime Schedule::judge(VirtualTime anchor, std::invocable auto judging) {
   const bool was_slipping = outputs_.is_slipping();
+  const auto holds_before = outputs_.holds_for_large_bodies();
   const VirtualTime due = judging();
+  for (size_t kind = 0; kind < holds_before.size(); ++kind) {
+    const auto hold = outputs_.holds_for_large_bodies()[kind];
+    if (hold.until == holds_before[kind].until) continue;
+    held_.add_standing_wait(
+        {std::max(anchor + held_.least_delay(), holds_before[kind].until), hold.until},
+        wait_on(timing_, hold.rung));
+  }
   if (outputs_.is_slipping() && !was_slipping) asks_of_lag_at_ = anchor + stride(timing_);
   if (outputs_.is_slipping()) {
     held_.begin(HoldCause::kLateStep, anchor + held_.least_delay());

@@ -46,6 +46,17 @@ TEST(Uploads, ALineThatRetriesKeepLongIsCutToASecond) {
   EXPECT_LE(last_wait, 1s);
 }
 
+TEST(Uploads, ALineIsCutFurtherIfClientsGiveUpWithinASecond) {
+  UploadPacer pacer;
+  Duration last_wait{};
+  for (RealTime now{1h}; now < RealTime(1h + 30s); now += 20ms) {
+    const auto turn = pacer.take(nullptr, kMib, now);
+    if (turn) last_wait = *turn - now;
+    if (turn && last_wait > 500ms) pacer.on_wasted(std::nullopt, kMib);
+  }
+  EXPECT_LE(last_wait, 500ms);
+}
+
 TEST(Uploads, ClientsThatWaitAreNotRefusedHoweverLongTheyKeepALine) {
   UploadPacer pacer;
   RealTime now{1h};

@@ -23,5 +23,13 @@ TEST(HeldSpans, GiveEachEntryItsOwnPartOfAllCauses) {
   EXPECT_TRUE(held.take(VirtualTime(808ms)).empty());
 }
 
+TEST(HeldSpans, LeaveTheClockALittleOfEachStandingWait) {
+  HeldSpans held(8ms);
+  held.add_standing_wait({VirtualTime(200ms), VirtualTime(400ms)}, 256ms);
+  EXPECT_THAT(held.take(VirtualTime(1s)),
+              testing::ElementsAre(HeldSpan{VirtualTime(200ms), VirtualTime(256ms)},
+                                   HeldSpan{VirtualTime(320ms), VirtualTime(400ms)}));
+}
+
 }  // namespace
 }  // namespace tercet::protocol

@@ -1,0 +1,15 @@
+# A held call charged a cancelled order
+
+Script: `held-call-charges-a-cancelled-order`
+
+Found by: a model's outside check of the limits that the documents admit.
+
+**How it showed.** Beside a report of 5 MB, ten of ten orders gave their call up after 400 ms, and were then charged.
+
+**Cause.** The guest's clock stood only while a step was slipping, and not for a wait that stands.
+
+**Mend.** In part: beside large bodies, all but 64 ms of each wait is a held span. Those holds follow from the guest's own outputs, so they tell it nothing. The holds after a slip, for a queue and for the leak meter's debt are not covered. They can last an hour, in which a busy guest's timers would be up to 32 times slow, and their ends are not known ahead. To stop the clock for each call's whole wait would stop a busy guest's for good.
+
+**Test.** `cluster.held_calls`, `LeaveTheClockALittleOfEachStandingWait`
+
+**Cost.** Beside large bodies, the monotonic clock of a guest with an open call is four to eight times slow.
