@@ -10,6 +10,6 @@ Found by: a model's outside check of a tenant's work with the SDKs, at 7e8ce1c3.
 
 **Mend.** An old program is given none.
 
-**Test.** The script alone; the project has no test of it yet.
+**Test.** `DrainingProgram`
 
 **Cost.** It needs format 5.

@@ -10,6 +10,6 @@ Found by: a model's outside check of a tenant's work with the SDKs, at 7e8ce1c3.
 
 **Mend.** It also ends after 2,000 keys, 100 writes or 256 KiB.
 
-**Test.** The script alone; the project has no test of it yet.
+**Test.** `test_a_scan_in_go_outlives_a_pause`, and the same in JavaScript
 
 **Cost.** Scans that write much rest more often.

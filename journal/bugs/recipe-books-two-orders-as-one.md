@@ -10,6 +10,6 @@ Found by: a model's outside check of a tenant's work with the SDKs, at 7e8ce1c3.
 
 **Mend.** It checks them, records an order before it charges, and tells a decline from an unknown outcome.
 
-**Test.** The script alone; the project has no test of it yet.
+**Test.** `test_long_names_that_begin_alike_are_two_orders`
 
 **Cost.** The recipe is longer.

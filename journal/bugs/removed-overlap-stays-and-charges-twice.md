@@ -10,6 +10,6 @@ Found by: a model's outside check of a tenant's work with the SDKs, at 7e8ce1c3.
 
 **Mend.** The templates do not set it.
 
-**Test.** The script alone; the project has no test of it yet.
+**Test.** `test_its_upgrades_do_not_overlap_since_a_lock_would_not_hold`
 
 **Cost.** Their upgrades hold requests while a slow call is open.

@@ -1,29 +1,30 @@
 """No payment is lost to a transaction that waits, to an upgrade or to garbage."""
 
-from concurrent.futures import ThreadPoolExecutor, wait
+import time
+from concurrent.futures import wait
 
-from harness import BUILD, ClusterTest, Outside, wait_until
+from harness import BUILD, fresh_key, request, wait_until
+from teller_scene import TellerScene
 
 
-class Tellers(ClusterTest):
-    def serve(self, guest, *flags):
-        self.charges = []
-        self.pool = self.enterContext(ThreadPoolExecutor())
-        self.bank = self.enterContext(Outside(is_held=lambda *call: self.charges.append(call) or True))
-        self.cluster = self.start(hosts=3)
-        self.cluster.run("deploy", "shop", BUILD / f"languages/{guest}.wasm", *["--listen"] * guest.endswith("go"),
-                         f"--env=BANK={self.bank.origin}/", "--allow-call", self.bank.origin, *flags)
+class Tellers(TellerScene):
+    def scan_while_the_clock_stands(self, guest):
+        self.serve(guest)
+        self.pool.submit(self.ask, "/charge")
+        wait_until("the bank is asked", lambda: self.charges)
+        url, key = self.cluster.guest("shop")["url"] + "/mark-all", fresh_key()
+        self.cluster.kill("h3")
+        wait_until("it is saved", lambda: request("POST", url, None, key | {"Prefer": "respond-async"}).status == 202)
+        time.sleep(1)
+        self.cluster.up()
+        self.assertEqual(self.cluster.insist("shop", "POST", "/mark-all", None, key).status, 200)
+        self.bank.answering.set()
 
-    def ask(self, path):
-        return self.cluster.insist("shop", "POST", path)
+    def test_a_scan_in_go_outlives_a_pause(self):
+        self.scan_while_the_clock_stands("teller-go")
 
-    def upgrade(self, *flags, check=True):
-        return self.cluster.run("upgrade", "shop", "--env=RELEASE=2", *flags, check=check)
-
-    def begin_waiting(self, path):
-        reply = self.pool.submit(self.ask, path)
-        wait_until("it waits", lambda: "waiting" in self.cluster.run("logs", "shop").stdout)
-        return reply
+    def test_a_scan_in_javascript_outlives_a_pause(self):
+        self.scan_while_the_clock_stands("teller")
 
     def test_nothing_leaves_from_an_open_go_transaction(self):
         self.serve("teller-go")

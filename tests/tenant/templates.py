@@ -12,6 +12,7 @@ import subprocess
 import tempfile
 import threading
 import time
+import tomllib
 import unittest
 
 from harness import BUILD, ClusterTest, Outside, fresh_key, tercet, wait_until
@@ -142,6 +143,9 @@ class C(ClusterTest):
         self.assertTrue(max(numbers) <= count <= len(issued + unknown), (max(numbers), count))
         for _, _, key, reply in issued[::50]:
             self.assertEqual(self.post("/", key=key).body, reply.body)
+
+    def test_its_upgrades_do_not_overlap_since_a_lock_would_not_hold(self):
+        self.assertFalse(tomllib.loads((self.project / "tercet.toml").read_text()).get("overlap"))
 
     def test_a_transaction_sees_its_own_writes_and_commits_all_or_none(self):
         self.deploy_project()

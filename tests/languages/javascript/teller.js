@@ -1,5 +1,5 @@
 // The routes of test_tellers.py.
-import { transact } from "tercet";
+import { scan, transact } from "tercet";
 
 const book = () => transact((tx) => tx.put("booked", `${tx.get("booked") ?? ""}+`));
 const isOpen = () => transact((tx) => tx.get("booked"));
@@ -9,8 +9,16 @@ async function bookOnceOpen() {
   book();
 }
 
+async function markAll() {
+  for (let row = 0; row < 1200; row++) transact((tx) => tx.put(`row/${row}`, ""));
+  await scan("row/", "", (tx, key) => void tx.put(key, "x"));
+  return new Response();
+}
+
 export default {
-  fetch(request, _, context) {
+  fetch(request, env, context) {
+    if (request.url.endsWith("/charge")) return fetch(env.BANK, { method: "POST" }).then(() => new Response());
+    if (request.url.endsWith("/mark-all")) return markAll();
     if (request.url.endsWith("/book")) book();
     if (request.url.endsWith("/later")) context.waitUntil(bookOnceOpen());
     return new Response(isOpen());

@@ -32,12 +32,17 @@ func book(meanwhile func() error) error {
 	})
 }
 
+func booked() (marks []byte) {
+	tercet.Transact(func(tx *tercet.Tx) error { marks, _ = tx.Get("booked"); return nil })
+	return marks
+}
+
 func nothing() error { return nil }
 
 func route(reply http.ResponseWriter, request *http.Request) {
 	switch request.URL.Path {
 	case "/booked":
-		tercet.Transact(func(tx *tercet.Tx) error { booked, _ := tx.Get("booked"); reply.Write(booked); return nil })
+		reply.Write(booked())
 	case "/book":
 		book(nothing)
 	case "/refresh":
@@ -63,10 +68,38 @@ func route(reply http.ResponseWriter, request *http.Request) {
 			go func() { charge(); book(nothing) }()
 			book(func() error { runtime.Gosched(); return nil })
 		}()
+	case "/charge":
+		charge()
+	case "/charge-once":
+		log.Print("ordered")
+		rates.Lock()
+		defer rates.Unlock()
+		if len(booked()) < 2 {
+			charge()
+			book(nothing)
+		}
+	case "/sleep-and-book":
+		go func() { time.Sleep(10 * time.Second); book(nothing) }()
+	case "/remember":
+		table = append(table, nil)
+		fmt.Fprint(reply, len(table))
+	case "/crash-late":
+		log.Print("waiting")
+		for len(booked()) == 0 {
+			time.Sleep(20 * time.Millisecond)
+		}
+		log.Fatal("a bad request")
+	case "/mark-all":
+		for row := range 1200 {
+			tercet.Transact(func(tx *tercet.Tx) error { tx.Put(fmt.Sprint("row/", row), nil); return nil })
+		}
+		if tercet.Scan("row/", "", func(tx *tercet.Tx, key string) bool { tx.Put(key, []byte("x")); return true }) != nil {
+			reply.WriteHeader(http.StatusInsufficientStorage)
+		}
 	case "/report":
 		log.Print("waiting")
-		for booked := []byte{}; len(booked) < 2; time.Sleep(20 * time.Millisecond) {
-			tercet.Transact(func(tx *tercet.Tx) error { booked, _ = tx.Get("booked"); return nil })
+		for len(booked()) < 2 {
+			time.Sleep(20 * time.Millisecond)
 		}
 		token, _ := tercet.Secret("token")
 		reply.Write(token)

@@ -86,6 +86,16 @@ TEST(FinishingProgram, TakesNoTimerUntilItsUpgradeIsRefused) {
   EXPECT_THAT(shop.log(), testing::EndsWith("]\nfired\n"));
 }
 
+TEST(DrainingProgram, LeavesEveryTimerToTheNewOne) {
+  Jobber shop(Jobber::spec({"LOOKS=1"}, true));
+  shop.ask({"/timer", "2"});
+  shop.ask({"/chain", "1"});
+  EXPECT_EQ(shop.upgrade(Jobber::spec({"DEAF=1"}, true)), "");
+  shop.run_for(5s);
+  EXPECT_FALSE(shop.replica().is_settled());
+  EXPECT_THAT(shop.log(), Not(HasSubstr("fired")));
+}
+
 TEST(LedgerInMemory, IsNotDiscardedForAStoreThatHasOnlyWebhooksAndTimers) {
   GuestSpec spec = Jobber::spec();
   spec.restart_on_crash = false;

@@ -5,7 +5,7 @@
 //   /put      stores a key
 //
 // With RUNTIME it says that it has nothing to save, and with SAVES it asks to stop, as the SDKs do.
-// With LOOKS it looks for a timer each millisecond.
+// With LOOKS it looks for a timer each millisecond, and with DEAF never.
 #include <time.h>
 
 #include "tercet_timers.h"
@@ -45,7 +45,7 @@ static void serve(const tercet_event* request) {
 int main(void) {
   if (getenv("RUNTIME")) tercet_nothing_to_save();
   if (getenv("SAVES")) tercet_ask_to_stop();
-  tercet_watch_timers();
+  if (!getenv("DEAF")) tercet_watch_timers();
   for (tercet_event event;;) {
     if (!tercet_next(&event, getenv("LOOKS") ? 1000000 : TERCET_FOREVER)) event.kind = TERCET_TIMER;
     if (event.kind == TERCET_SAVE) return 0;
