@@ -1,24 +1,37 @@
 """No payment is lost to a transaction that waits, to an upgrade or to garbage."""
 
+import re
+import signal
 import time
 from concurrent.futures import wait
 
-from harness import BUILD, fresh_key, request, wait_until
+from harness import BUILD, wait_until
 from teller_scene import TellerScene
 
 
 class Tellers(TellerScene):
     def scan_while_the_clock_stands(self, guest):
         self.serve(guest)
-        self.pool.submit(self.ask, "/charge")
-        wait_until("the bank is asked", lambda: self.charges)
-        url, key = self.cluster.guest("shop")["url"] + "/mark-all", fresh_key()
-        self.cluster.kill("h3")
-        wait_until("it is saved", lambda: request("POST", url, None, key | {"Prefer": "respond-async"}).status == 202)
-        time.sleep(1)
-        self.cluster.up()
-        self.assertEqual(self.cluster.insist("shop", "POST", "/mark-all", None, key).status, 200)
+        self.ask("/mark-all")
+
+        def keep_busy():
+            while not self.bank.answering.is_set():
+                self.ask("/booked")
+
+        def pause():
+            self.pool.submit(self.ask, "/charge")
+            wait_until("the bank is asked", lambda: self.charges)
+            self.cluster.send(signal.SIGSTOP, "h1", "h2")
+            time.sleep(1)
+            self.cluster.send(signal.SIGCONT, "h1", "h2")
+            self.ask("/booked")
+            return re.search(r"marked: \w+|panic", self.cluster.run("logs", "shop").stdout)
+        # An idle guest would skip the pause.
+        client = self.pool.submit(keep_busy)
+        outcome = wait_until("the scan has run", pause)[0]
         self.bank.answering.set()
+        client.result()
+        self.assertEqual(outcome, "marked: true")
 
     def test_a_scan_in_go_outlives_a_pause(self):
         self.scan_while_the_clock_stands("teller-go")

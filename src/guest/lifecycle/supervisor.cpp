@@ -18,8 +18,7 @@ constexpr const char* kMemoryWouldGo =
     "knows. If its memory may go, give --discard-memory";
 constexpr const char* kMemoryMightMatter =
     "it has served, and has neither saved nor put a key in the store. Its files may not hold all "
-    "that it "
-    "knows. If they do, give --restart-on-crash, or for this once --discard-memory";
+    "that it knows. If they do, give --restart-on-crash, or for this once --discard-memory";
 constexpr const char* kCallWouldBeDropped =
     "the old program had saved with a call still open, whose result would be lost. --time-limit "
     "gives it longer, and --force gives that up";

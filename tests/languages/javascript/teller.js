@@ -9,9 +9,18 @@ async function bookOnceOpen() {
   book();
 }
 
-async function markAll() {
+function markAllInAPause(transaction) {
+  const before = performance.now();
+  transaction.get("row/0");
+  if (performance.now() > before) return transaction.setTimer("look", new Date(Date.now() + 50), "");
+  Promise.resolve()
+    .then(() => scan("row/", "", (tx, key) => void tx.put(key, "x")))
+    .then(() => console.log("marked: true"), () => console.log("marked: false"));
+}
+
+function markAll() {
   for (let row = 0; row < 1200; row++) transact((tx) => tx.put(`row/${row}`, ""));
-  await scan("row/", "", (tx, key) => void tx.put(key, "x"));
+  transact(markAllInAPause);
   return new Response();
 }
 
@@ -23,5 +32,5 @@ export default {
     if (request.url.endsWith("/later")) context.waitUntil(bookOnceOpen());
     return new Response(isOpen());
   },
-  timer: process.env.ASYNC ? async () => {} : () => {},
+  timer: process.env.ASYNC ? async () => {} : markAllInAPause,
 };

@@ -39,6 +39,18 @@ func booked() (marks []byte) {
 
 func nothing() error { return nil }
 
+func markAllInAPause(tx *tercet.Tx, _ tercet.Timer) error {
+	if time.Since(time.Now()) > 0 {
+		tx.SetTimer("look", time.Now().Add(50*time.Millisecond), nil)
+		return nil
+	}
+	go func() {
+		err := tercet.Scan("row/", "", func(tx *tercet.Tx, key string) bool { tx.Put(key, []byte("x")); return true })
+		log.Print("marked: ", err == nil)
+	}()
+	return nil
+}
+
 func route(reply http.ResponseWriter, request *http.Request) {
 	switch request.URL.Path {
 	case "/booked":
@@ -93,9 +105,8 @@ func route(reply http.ResponseWriter, request *http.Request) {
 		for row := range 1200 {
 			tercet.Transact(func(tx *tercet.Tx) error { tx.Put(fmt.Sprint("row/", row), nil); return nil })
 		}
-		if tercet.Scan("row/", "", func(tx *tercet.Tx, key string) bool { tx.Put(key, []byte("x")); return true }) != nil {
-			reply.WriteHeader(http.StatusInsufficientStorage)
-		}
+		tercet.OnTimer(markAllInAPause)
+		tercet.Transact(func(tx *tercet.Tx) error { return markAllInAPause(tx, tercet.Timer{}) })
 	case "/report":
 		log.Print("waiting")
 		for len(booked()) < 2 {

@@ -48,6 +48,21 @@ TEST(EndlessJob, StopsSoonInAnOverlapWhileASlowChainEnds) {
   EXPECT_TRUE(shop.replica().is_settled());
 }
 
+TEST(EndlessJob, KeepsItsCountOfLinksInAContinuation) {
+  Jobber shop(Jobber::spec({}, true));
+  shop.ask({"/chain", "100000"});
+  EXPECT_EQ(shop.upgrade(Jobber::spec({}, true)), "");
+  shop.answer_for(200ms);
+  shop.run_for(1ms);
+  Driver next = shop.successor(1h);
+  for (uint64_t call = 3; call <= 5; ++call) {
+    EXPECT_FALSE(next.replica().is_settled());
+    next.deliver(CallResult{call, {200}});
+    next.run_for(1s);
+  }
+  EXPECT_THAT(next.log(), HasSubstr("work unfinished"));
+}
+
 TEST(EndlessJob, HoldsUpNoUpgradeOfAProgramWhoseSuccessorGetsItsResults) {
   Jobber shop(Jobber::spec());
   shop.ask({"/chain", "100000"});
