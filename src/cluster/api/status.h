@@ -37,9 +37,10 @@ struct HostView : NodeView {
   uint32_t slots = 0;
   uint32_t replicas = 0;
   std::vector<KeptReplicaView> kept;
+  bool drained_by_roll = false;
 
   TERCET_FIELDS(id, machine, zone, pid, state, admin_url, newest_format, address, data_dir, slots,
-                replicas, kept)
+                replicas, kept, drained_by_roll)
 };
 
 struct GatewayView : NodeView {
@@ -103,9 +104,10 @@ struct TenantGuestView {
       false;  // Its work has taken longer than its clock says, so its speed is cut for now.
   bool awaits_review = false;
   std::vector<SecretView> secrets;
+  std::string instance;  // Tells it from other guests that have had its name, and says no more.
 
   TERCET_FIELDS(name, tenant, url, host_name, state, reason, timing, release, module, revision,
-                upgrading, slowed, awaits_review, secrets)
+                upgrading, slowed, awaits_review, secrets, instance)
 };
 
 // Where placement has had to yield in keeping tenants apart. All are empty if it has not.
@@ -179,7 +181,7 @@ struct GuestView : TenantGuestView {
                 slip_budget, debt_s, one_host_bits, deadline_ms, rung, slowdown, suspended,
                 bits_owed, least_rung, leak_bound, divergences, last_diverged, rebuilds,
                 longest_pause_ms, latencies, counted_for_ms, yields, format, clock_format, crashes,
-                data_used_percent, store_full, archive, awaits_review, secrets)
+                data_used_percent, store_full, archive, awaits_review, secrets, instance)
 };
 
 // A tenant has as many shares of slips as it has lately run guests at once.
@@ -192,6 +194,13 @@ struct QuotaView {
   std::optional<LeakBound> leak_bound;  // Of all its shares. Empty if one of its guests has none.
 
   TERCET_FIELDS(tenant, guests, max_guests, shares, free_shares_in_debt, leak_bound)
+};
+
+struct EtcdHealthView {
+  std::string endpoint;
+  std::string fault;  // Empty if it is healthy.
+
+  TERCET_FIELDS(endpoint, fault)
 };
 
 // A key of etcd whose value cannot be used.

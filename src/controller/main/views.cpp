@@ -132,6 +132,7 @@ api::HostView view(const HostStatus& host) {
   api::HostView status{view_node(host.record, host.up), host.record.address, host.record.data_dir,
                        host.record.slots, host.replicas};
   for (const KeptReplica& kept : host.kept) status.kept.push_back({kept.guest.value, kept.name});
+  status.drained_by_roll = host.drained_by_roll;
   if (host.up && host.draining) status.state = host.replicas == 0 ? "drained" : "draining";
   return status;
 }
@@ -178,7 +179,9 @@ api::TenantGuestView tenant_view(const GuestStatus& guest, const OpenDeployments
           .slowed = guest.slowed,
           .awaits_review =
               format_rules::has_archive(spec.format) && spec.archive.value.hold != Hold::kNone,
-          .secrets = std::move(secrets)};
+          .secrets = std::move(secrets),
+          .instance =
+              to_hex(sha256(fmt::format("instance {} {}", spec.id.value, spec.seed)).substr(0, 8))};
 }
 
 api::GuestView view(const GuestStatus& guest) {
