@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "cluster/api/backup_file.h"
 #include "common/base/codec.h"
 #include "common/base/compression.h"
@@ -462,6 +464,16 @@ TEST_F(SmallBackups, HoldAllThatAPauseCanPark) {
   spec.format = test::tested_format();
   const Result<> fits = check_fits(*program_named("puppet"), spec, original_.back_up());
   EXPECT_EQ(fits ? "" : fits.error().message, "");
+}
+
+// An open bug: a true backup may hold this much, so it is accepted, but placement does not count
+// it.
+TEST_F(SmallBackups, OpenBugCannotForgeSixtyUncountedMegabytes) {
+  const std::string refusal = refusal_with([&](ExportedCore& core) {
+    core.batches.assign(120, SharedBytes(encode(Sent{"/", Bytes(kMaxBody / 2, 'x')}.input())));
+    if (usual_spec().format == Format::kThird) core.streams.waiting.resize(120);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(refusal, HasSubstr("too much")), "too much");
 }
 
 TEST_F(SmallBackups, CannotForgeMoreWaitingRequestsThanTheGuestCountsFor) {
