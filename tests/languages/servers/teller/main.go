@@ -32,12 +32,29 @@ func book(meanwhile func() error) error {
 	})
 }
 
+func booked() (marks []byte) {
+	tercet.Transact(func(tx *tercet.Tx) error { marks, _ = tx.Get("booked"); return nil })
+	return marks
+}
+
 func nothing() error { return nil }
+
+func markAllInAPause(tx *tercet.Tx, _ tercet.Timer) error {
+	if time.Since(time.Now()) > 0 {
+		tx.SetTimer("look", time.Now().Add(50*time.Millisecond), nil)
+		return nil
+	}
+	go func() {
+		err := tercet.Scan("row/", "", func(tx *tercet.Tx, key string) bool { tx.Put(key, []byte("x")); return true })
+		log.Print("marked: ", err == nil)
+	}()
+	return nil
+}
 
 func route(reply http.ResponseWriter, request *http.Request) {
 	switch request.URL.Path {
 	case "/booked":
-		tercet.Transact(func(tx *tercet.Tx) error { booked, _ := tx.Get("booked"); reply.Write(booked); return nil })
+		reply.Write(booked())
 	case "/book":
 		book(nothing)
 	case "/refresh":
@@ -63,10 +80,37 @@ func route(reply http.ResponseWriter, request *http.Request) {
 			go func() { charge(); book(nothing) }()
 			book(func() error { runtime.Gosched(); return nil })
 		}()
+	case "/charge":
+		charge()
+	case "/charge-once":
+		log.Print("ordered")
+		rates.Lock()
+		defer rates.Unlock()
+		if len(booked()) < 2 {
+			charge()
+			book(nothing)
+		}
+	case "/sleep-and-book":
+		go func() { time.Sleep(10 * time.Second); book(nothing) }()
+	case "/remember":
+		table = append(table, nil)
+		fmt.Fprint(reply, len(table))
+	case "/crash-late":
+		log.Print("waiting")
+		for len(booked()) == 0 {
+			time.Sleep(20 * time.Millisecond)
+		}
+		log.Fatal("a bad request")
+	case "/mark-all":
+		for row := range 1200 {
+			tercet.Transact(func(tx *tercet.Tx) error { tx.Put(fmt.Sprint("row/", row), nil); return nil })
+		}
+		tercet.OnTimer(markAllInAPause)
+		tercet.Transact(func(tx *tercet.Tx) error { return markAllInAPause(tx, tercet.Timer{}) })
 	case "/report":
 		log.Print("waiting")
-		for booked := []byte{}; len(booked) < 2; time.Sleep(20 * time.Millisecond) {
-			tercet.Transact(func(tx *tercet.Tx) error { booked, _ = tx.Get("booked"); return nil })
+		for len(booked()) < 2 {
+			time.Sleep(20 * time.Millisecond)
 		}
 		token, _ := tercet.Secret("token")
 		reply.Write(token)
