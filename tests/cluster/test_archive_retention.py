@@ -1,6 +1,9 @@
 """What an archiver keeps, and for how long."""
 
+import datetime
 import os
+import shutil
+import time
 
 from harness import wait_until, wasm
 from sites import SiteTest
@@ -18,6 +21,45 @@ class Calendars(SiteTest):
         self.await_catalogs("a1", 2)
         self.launch("a1")
         self.assertRestores(1)
+
+    def test_a_gateways_calendar_does_not_move_the_moment_of_a_restore(self):
+        cluster = self.start(hosts=3, machines=3, gateways=1, archivers=1)
+        cluster.deploy("till", "payments", "--retention-hours=1")
+        self.pay()
+        time.sleep(2)
+        moment = datetime.datetime.now(datetime.UTC).isoformat()
+        time.sleep(2)
+        self.launch("g1", preload="calendar_ahead")
+        self.pay()
+        cluster.run("restore", "till", "--until", moment, "--replace")
+        self.assertEqual(self.pay(), 2)
+
+
+class Stops(SiteTest):
+    def setUp(self):
+        self.start(hosts=3, archivers=1)
+        self.launch("a1", flags=["--close-every=1s", "--keep-stopped=1s"])
+
+    def test_a_guest_that_an_old_etcd_lacks_is_kept(self):
+        folder = self.cluster.folder
+        self.end("e1")
+        shutil.copytree(folder / "etcd", folder / "old")
+        self.launch("e1", "g1")
+        self.cluster.deploy("till", "payments", "--archive=all")
+        self.pay()
+        self.await_catalogs("a1", 2)
+        self.lose_site()
+        (folder / "old").rename(folder / "etcd")
+        self.open_new_site()
+        self.launch("a1", flags=["--close-every=1s", "--keep-stopped=1s"])
+        self.await_catalogs("a1", 5)
+        self.assertRestores(1, "--replace")
+
+    def test_one_that_was_stopped_is_not(self):
+        self.cluster.deploy("till", "payments", "--archive=all")
+        self.pay()
+        self.cluster.run("stop", "till", "--yes")
+        wait_until("it has expired", lambda: self.cluster.metrics("a1")["tercet_archiver_guests"] == 0)
 
 
 class SmallDisks(SiteTest):

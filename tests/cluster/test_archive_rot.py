@@ -1,9 +1,13 @@
 """No command gives up a guest's copies on its hosts while the archive's has rotted unnoticed."""
 
+import contextlib
 import os
+import pathlib
+import re
 
 from harness import wait_until
 from ledgers import LARGE, PAYMENTS, LargeLedgerTest
+from sites import SiteTest, flip_a_bit
 
 
 class RotInTheOnlyArchive(LargeLedgerTest):
@@ -65,3 +69,36 @@ class RotInTheOnlyArchive(LargeLedgerTest):
         self.assertRefused(cluster.run("stop", "books", "--yes", check=False), "damaged", "snapshot-", "--force")
         cluster.up()
         self.check_ledger(PAYMENTS + 100)
+
+
+class BrokenFetches(LargeLedgerTest, SiteTest):
+    def links_to_hosts(self):
+        """The archiver's: each one's host, by its socket."""
+        ports = {int(re.search(r"--listen.[\d.]+:(\d+)", " ".join(self.commands[host]))[1]): host
+                 for host in self.cluster.ids("h")}
+        own = set()
+        for descriptor in pathlib.Path(f"/proc/{self.cluster.pid('a1')}/fd").iterdir():
+            with contextlib.suppress(OSError):
+                own.add(os.readlink(descriptor))
+        rows = map(str.split, pathlib.Path("/proc/net/tcp").read_text().splitlines()[1:])
+        return {row[9]: host for row in rows
+                if f"socket:[{row[9]}]" in own and (host := ports.get(int(row[2][-4:], 16)))}
+
+    def test_an_archiver_fetches_rotten_pages_again_if_their_host_restarts(self):
+        cluster = self.start(hosts=3, archivers=1)
+        self.open_ledger(*LARGE)
+        cluster.run("restore", "books", "--from-archive", "--replace")  # So the archive has a snapshot.
+        self.await_archived()
+        self.end("a1")
+        [pages] = self.archive_of("a1").glob("pages-*")
+        flip_a_bit(pages)
+        for host in cluster.ids("h"):
+            cluster.run("inject", host, "--delay=300ms", "--peer=a1")
+        self.launch("a1")
+        links = {}
+        wait_until("it has the snapshot, and asks for pages",
+                   lambda: links.update(self.links_to_hosts()) or len(links) >= 2)
+        self.launch([*links.values()][-1])
+        wait_until("it asks for both again", lambda: links.update(self.links_to_hosts()) or len(links) >= 3)
+        wait_until("it has them", lambda: not self.links_to_hosts())
+        self.await_archived()

@@ -42,6 +42,22 @@ class DamagedJournals(SiteTest):
         self.assertRestores(11)
 
 
+class DamagedModules(SiteTest):
+    def test_a_new_guest_does_not_rely_on_a_file_that_has_rotted(self):
+        cluster = self.start(hosts=7, archivers=1)
+        cluster.deploy("earlier")
+        cluster.run("stop", "earlier", "--yes")
+        [rotten] = self.archive_of("a1").glob("blob-*")
+        flip_a_bit(rotten)
+        cluster.deploy("till", "payments", "--archive=all")
+        wait_until("it has another", lambda: any(
+            file != rotten and not file.suffix for file in self.archive_of("a1").glob("blob-*")))
+        self.pay()
+        self.lose_site()
+        self.open_new_site("a1")
+        self.assertRestores(1)
+
+
 class Rosters(SiteTest):
     def test_a_set_of_too_many_needs_most_of_them_all(self):
         cluster = self.start(hosts=3, archivers=6)

@@ -35,16 +35,45 @@ void ModuleKeeper::fetch_again(const StoredBlob& blob, const Lifetime& asker) {
   want(blob.hash, asker, [] {});
 }
 
+bool ModuleKeeper::is_damaged(const std::string& hash) const {
+  return !damaged_files_.empty() && store_.catalog().find_blob(hash) && !is_stored(hash);
+}
+
+// Guests share a module's file, which may be far older than the guest that wants it now.
 void ModuleKeeper::want(const std::string& hash, const Lifetime& asker, Task on_stored) {
-  if (is_stored(hash)) return;
-  const auto take = [this, hash,
-                     then = Task(asker.guard(std::move(on_stored)))](const SharedBytes& wasm) {
+  const Task get = [this, hash, alive = asker.observe(),
+                    then = Task(asker.guard(std::move(on_stored)))] {
+    if (!alive.expired()) fetch(hash, alive, then);
+  };
+  is_stored(hash) ? reread(*store_.catalog().find_blob(hash), get) : get();
+}
+
+void ModuleKeeper::reread(const StoredBlob& blob, Task on_damage) {
+  std::vector<Task>& waiting = being_read_[blob.file];
+  waiting.push_back(std::move(on_damage));
+  if (waiting.size() > 1) return;
+  offload(
+      loop_, Lane::kBulk,
+      [&disk = store_.disk(), key = store_.key(), file = blob.file] {
+        return verify_sealed_file(disk, key, file);
+      },
+      lifetime_.guard([this, file = blob.file, pin = store_.pin_files()](const Result<>& sound) {
+        const auto askers = being_read_.extract(file);
+        if (sound) return;
+        damaged_files_.insert(file);
+        for (const Task& task : askers.mapped()) task();
+      }));
+}
+
+void ModuleKeeper::fetch(const std::string& hash, const std::weak_ptr<char>& asker,
+                         const Task& then) {
+  const auto take = [this, hash, then](const SharedBytes& wasm) {
     if (is_stored(hash)) return then();
     std::vector<Task>& waiting = being_written_[hash];
     waiting.push_back(then);
     if (waiting.size() == 1) write(hash, wasm);
   };
-  fetch_(hash, lifetime_.guard(take), asker.observe());
+  fetch_(hash, lifetime_.guard(take), asker);
 }
 
 void ModuleKeeper::write(const std::string& hash, const SharedBytes& wasm) {

@@ -22,19 +22,24 @@ class ModuleKeeper {
   ModuleKeeper(Loop& loop, ArchiveStore& store, Fetch fetch)
       : loop_(loop), store_(store), fetch_(std::move(fetch)) {}
 
-  // Unless the archive has it, fetches it and then calls `on_stored`, while `asker` lives.
+  // Unless the archive has it and can read it, fetches it and then calls `on_stored`, while `asker`
+  // lives.
   void want(const std::string& hash, const Lifetime& asker, Task on_stored);
   // The same, for one whose file is damaged.
   void fetch_again(const StoredBlob& blob, const Lifetime& asker);
+  bool is_damaged(const std::string& hash) const;
 
  private:
   bool is_stored(const std::string& hash) const;
+  void reread(const StoredBlob& blob, Task on_damage);
+  void fetch(const std::string& hash, const std::weak_ptr<char>& asker, const Task& then);
   void write(const std::string& hash, const SharedBytes& wasm);
 
   Loop& loop_;
   ArchiveStore& store_;
   const Fetch fetch_;
   std::map<std::string, std::vector<Task>> being_written_;
+  std::map<std::string, std::vector<Task>> being_read_;  // By file.
   std::set<std::string> damaged_files_;
   Lifetime lifetime_;
 };

@@ -3,12 +3,24 @@
 #include "archiver/core/cold_replay.h"
 #include "common/base/codec.h"
 #include "common/base/probe.h"
+#include "common/runtime/offload.h"
 #include "guest/cold/tree_scrub.h"
 #include "host/storage/file_name.h"
 #include "host/storage/snapshot_file.h"
 #include "protocol/core/frame.h"
 
 namespace tercet::archive {
+namespace {
+
+// Blocks.
+bool has_listed_damage(const cold::SharedVersion& version) {
+  cold::ColdTree tree(version);
+  return std::ranges::any_of(version->file->damage(), [&](const cold::PageFile::Damage& damage) {
+    return tree.find(damage.at).value_or(damage.ref) == damage.ref;
+  });
+}
+
+}  // namespace
 
 Bytes key_of_cold_pages(const Secret& key_of_files, GuestId succession) {
   const ByteView key(reinterpret_cast<const char*>(key_of_files.data()), key_of_files.size());
@@ -31,6 +43,7 @@ ColdArchive::ColdArchive(Loop& loop, ArchiveStore& store, cold::CacheLimits limi
     : loop_(loop),
       store_(store),
       limits_(limits),
+      on_damage_(on_damage),
       keeper_(loop,
               {.list_guests =
                    [this] {
@@ -130,7 +143,18 @@ void ColdArchive::fetch(Network& network, const GuestSpec& spec, const Member& h
     entry.wants_fetch = entry.shelf.file->damage_found() != damage_found;
     TERCET_PROBE("archiver: fetched cold pages");
     entry.shelf.stored = std::exchange(entry.shelf.fetched, nullptr);
-    loop_.offload(Lane::kBulk, std::bind_front(cold::mend_from, *fetched), [] {});
+    // A fetch that has given up returns the tree that it began with, rot and all.
+    offload(
+        loop_, Lane::kBulk,
+        [version = *fetched] {
+          cold::mend_from(version);
+          return has_listed_damage(version);
+        },
+        lifetime_.guard([this, succession](bool is_damaged) {
+          if (!is_damaged || !entries_.contains(succession)) return;
+          want_fetch(succession);
+          on_damage_(succession);
+        }));
     done(keep(succession, *fetched));
   };
   // The root has been agreed, so the host cannot send too much.

@@ -60,11 +60,13 @@ class ColdArchive {
   Loop& loop_;
   ArchiveStore& store_;
   const cold::CacheLimits limits_;
+  const std::function<void(GuestId)> on_damage_;
   // Held to add or remove an entry, and by other threads to find one's file.
   mutable std::mutex entries_mutex_;
   std::map<GuestId, Entry> entries_;
   host::ColdKeeper keeper_;
   const std::unique_ptr<Timer> timer_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tercet::archive

@@ -69,7 +69,8 @@ StoredLog LogFollower::status() const {
   const std::optional<ReplayRange> range = parts_.store.catalog().best_range(*own);
   const bool is_prepared =
       spec_.upgrade && parts_.store.catalog().find_blob(spec_.upgrade->to.module);
-  const bool can_replay = range && !parts_.cold.lacks_pages_of(*own) &&
+  const bool can_replay = range && !parts_.modules.is_damaged(spec_.module) &&
+                          !parts_.cold.lacks_pages_of(*own) &&
                           range->base->checkpoint.index > parts_.verifier.damaged_through(*own);
   return {own->last, own->last_mac, can_replay ? range->end.index : 0, wanted_snapshot(*own, range),
           is_prepared ? spec_.upgrade->to.number : 0};

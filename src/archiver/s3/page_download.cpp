@@ -41,7 +41,7 @@ class PageDownload {
       contents[id];
     }
     TERCET_TRY(for_each_in_parallel(location_, {}, ids, [&](S3Folder& s3, PageObjectId id) {
-      return s3.get(objects_.name_of(id)).map([&](const Bytes& sealed) {
+      return s3.get_or_empty(objects_.name_of(id)).map([&](const Bytes& sealed) {
         Bytes content = objects_.open(id, sealed).value_or("");
         const std::lock_guard lock(mutex_);  // A chain may have one pack twice.
         contents.at(id) = std::move(content);

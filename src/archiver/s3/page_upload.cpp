@@ -109,7 +109,7 @@ class PageUpload::Round {
   // One that is damaged stays out of the cache, and so is written again.
   Result<> load_manifest(PageObjectId id) {
     if (sent_.manifests.contains(id) || !present_.contains(id)) return {};
-    const Result<Bytes> sealed = s3_.get(objects_.name_of(id));
+    const Result<Bytes> sealed = s3_.get_or_empty(objects_.name_of(id));
     TERCET_TRY(sealed);
     if (auto manifest = objects_.open_manifest(id, *sealed))
       sent_.manifests[id] = std::move(*manifest);

@@ -7,8 +7,9 @@
 // Invariants:
 //
 //   1. S3 has every file and page that its catalog names: they go first, and are deleted last.
-//   2. A catalog in S3 is replaced only by a later one of the same archive.
-//   3. A guest whose pages cannot be read here keeps the copy that S3 had, and holds up no other.
+//   2. A catalog in S3 is replaced only by the folder that put it there, or was filled from it.
+//   3. A guest whose files or pages cannot be read here keeps the copy that S3 had, and holds up no
+//   other.
 
 #pragma once
 
@@ -43,12 +44,13 @@ class S3Copy {
  private:
   void run(const std::stop_token& stop);
   Result<> copy_if_changed(const std::stop_token& stop);
-  Result<Catalog> fetch_catalog_if_ours(S3Folder& s3, const std::set<std::string>& objects) const;
+  Result<Catalog> fetch_catalog_if_ours(S3Folder& s3, const std::set<std::string>& objects,
+                                        ByteView in_folder);
 
   const Options options_;
   PageUpload pages_{options_.location, options_.key, options_.find_version};
   Bytes copied_catalog_;
-  uint64_t last_own_block_ = options_.last_block;  // No catalog that it has sent is later.
+  std::string line_of_former_;  // Names the catalog that this round found in S3.
   std::atomic<RealTime> current_at_;
   std::jthread thread_;
 };

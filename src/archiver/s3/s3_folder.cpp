@@ -5,17 +5,26 @@
 #include <curl/curl.h>
 #include <dlfcn.h>
 
+#include <condition_variable>
 #include <pugixml.hpp>
+#include <random>
 #include <regex>
 
+#include "archiver/store/catalog_file.h"
 #include "common/base/check.h"
+#include "common/base/clock.h"
 #include "common/base/hash.h"
 
 namespace tercet::archive {
 namespace {
 
 constexpr long kS3StallSeconds = 30;
-constexpr int kS3TriesToGet = 3;
+// A restart loses nothing before the listing, and a round of uploads is repeated anyway. But
+// fetching an archive takes thousands of requests, and a site is down meanwhile.
+constexpr Duration kS3Patience = 8s;
+constexpr Duration kS3PatienceToGet = 5min;
+constexpr Duration kFirstS3Pause = 100ms;
+constexpr Duration kLongestS3Pause = 3s;
 constexpr size_t kLargestS3Answer = size_t{1} << 30;
 
 // libcurl brings thirty other libraries. Linked in, it doubled the time that every command and
@@ -41,7 +50,20 @@ int abort_if_stopped(void* stop, curl_off_t, curl_off_t, curl_off_t, curl_off_t)
   return static_cast<std::stop_token*>(stop)->stop_requested() ? 1 : 0;
 }
 
+std::string percent_encoded(const std::string& text) {
+  char* encoded = TERCET_CURL(curl_easy_escape)(nullptr, text.c_str(), 0);
+  TERCET_CHECK(encoded != nullptr);
+  const absl::Cleanup free_encoded = [&] { TERCET_CURL(curl_free)(encoded); };
+  return encoded;
+}
+
 }  // namespace
+
+void sleep_unless_stopped(Duration length, const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop, length, [] { return false; });
+}
 
 Result<S3Location> S3Location::parse(const std::string& url, const std::string& folder) {
   std::smatch parts;
@@ -69,7 +91,24 @@ S3Folder::S3Folder(S3Location location, std::stop_token stop)
   TERCET_CHECK(curl_ != nullptr);
 }
 
+bool S3Folder::may_succeed_later() const {
+  return !stop_.stop_requested() && (status_ == 0 || status_ == 429 || status_ >= 500);
+}
+
 Result<Bytes> S3Folder::send(const std::string& method, const std::string& target, ByteView body) {
+  const RealTime until = real_now() + kS3Patience;
+  std::random_device random;
+  for (Duration pause = kFirstS3Pause;; pause = std::min(2 * pause, kLongestS3Pause)) {
+    Result<Bytes> answer = send_once(method, target, body);
+    if (answer || !may_succeed_later() || real_now() >= until) return answer;
+    sleep_unless_stopped(
+        Duration(std::uniform_int_distribution(pause.count() / 2, pause.count())(random)), stop_);
+  }
+}
+
+Result<Bytes> S3Folder::send_once(const std::string& method, const std::string& target,
+                                  ByteView body) {
+  status_ = 0;
   curl_slist* headers = nullptr;
   const absl::Cleanup free_headers = [&] { TERCET_CURL(curl_slist_free_all)(headers); };
   const auto add_header = [&](const std::string& line) {
@@ -108,46 +147,55 @@ Result<Bytes> S3Folder::send(const std::string& method, const std::string& targe
 
   if (const CURLcode code = TERCET_CURL(curl_easy_perform)(curl_.get()); code != CURLE_OK)
     return fail("{} {}: {}", method, url, TERCET_CURL(curl_easy_strerror)(code));
-  long status = 0;
-  TERCET_CURL(curl_easy_getinfo)(curl_.get(), CURLINFO_RESPONSE_CODE, &status);
-  if (status / 100 == 2) return answer;
+  TERCET_CURL(curl_easy_getinfo)(curl_.get(), CURLINFO_RESPONSE_CODE, &status_);
+  if (status_ / 100 == 2) return answer;
   pugi::xml_document error;
   error.load_buffer(answer.data(), answer.size());
-  return fail("{} {}: {} {:.100}", method, url, status, error.child("Error").child_value("Code"));
+  return fail("{} {}: {} {:.100}", method, url, status_, error.child("Error").child_value("Code"));
 }
 
 Result<std::set<std::string>> S3Folder::list() {
-  const auto escaped = [](const std::string& key) {
-    return std::regex_replace(key, std::regex("/"), "%2F");
-  };
-  std::set<std::string> names;
+  std::set<std::string> names, tokens = {""};
+  std::string token;
   for (bool has_more = true; has_more;) {
     // libcurl signs the query as it is given, so that must be in the order of the names.
-    std::string query = "?list-type=2&prefix=" + escaped(location_.prefix);
-    if (!names.empty()) query += "&start-after=" + escaped(location_.prefix + *names.rbegin());
-    const Result<Bytes> answer = send("GET", query);
+    const std::string from =
+        token.empty() ? "" : "continuation-token=" + percent_encoded(token) + '&';
+    const Result<Bytes> answer = send(
+        "GET", fmt::format("?{}list-type=2&prefix={}", from, percent_encoded(location_.prefix)));
     TERCET_TRY(answer);
 
     pugi::xml_document document;
     const bool is_xml = document.load_buffer(answer->data(), answer->size());
     const pugi::xml_node page = document.child("ListBucketResult");
-    const size_t before = names.size();
     for (const pugi::xml_node object : page.children("Contents")) {
       const std::string key = object.child_value("Key");
       if (key.starts_with(location_.prefix)) names.insert(key.substr(location_.prefix.size()));
     }
     has_more = page.child("IsTruncated").text().as_bool();
-    if (!is_xml || !page || (has_more && names.size() == before))
+    token = page.child_value("NextContinuationToken");
+    if (!is_xml || !page || (has_more && !tokens.insert(token).second))
       return fail("{} does not answer as an S3 bucket does", location_.bucket_url);
   }
   return names;
 }
 
-// A store fails a request now and then, and fetching an archive takes thousands.
 Result<Bytes> S3Folder::get(const std::string& name) {
-  for (int tries = 1;; ++tries) {
-    Result<Bytes> content = send("GET", '/' + location_.prefix + name);
-    if (content || tries == kS3TriesToGet) return content;
+  return send("GET", '/' + location_.prefix + name);
+}
+
+Result<Bytes> S3Folder::get_or_empty(const std::string& name) {
+  for (const RealTime until = real_now() + kS3PatienceToGet;;) {
+    Result<Bytes> content = get(name);
+    if (content) return content;
+    if (status_ == 404) return Bytes();
+    if (!may_succeed_later() || real_now() >= until) return content;
+    const auto is_throttled = [this] { return status_ == 429 || status_ == 503; };
+    if (is_throttled() || !send_once("GET", '/' + location_.prefix + CatalogFile::kName)) continue;
+    // The store may only just have come back.
+    content = get(name);
+    if (content) return content;
+    if (may_succeed_later() && !is_throttled()) return Bytes();
   }
 }
 

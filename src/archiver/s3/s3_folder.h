@@ -12,6 +12,7 @@
 
 #include "common/base/bytes.h"
 #include "common/base/result.h"
+#include "common/base/time.h"
 
 namespace tercet::archive {
 
@@ -28,23 +29,32 @@ struct S3Location {
   std::string session_token;  // Optional.
 };
 
-// Calls block, until `stop` is requested. One thread at a time may use it.
+void sleep_unless_stopped(Duration length, const std::stop_token& stop);
+
+// Calls block, until `stop` is requested, and repeat a request that the store has failed. One
+// thread at a time may use it.
 class S3Folder {
  public:
   explicit S3Folder(S3Location location, std::stop_token stop = {});
 
   Result<std::set<std::string>> list();
   Result<Bytes> get(const std::string& name);
+  // It outwaits an outage. An object that the store fails to give while it gives the catalog comes
+  // out empty, and so is refused later as any damaged one is.
+  Result<Bytes> get_or_empty(const std::string& name);
   Result<> put(const std::string& name, ByteView content);
   Result<> remove(const std::string& name);
 
  private:
   // `target` follows the bucket's URL.
   Result<Bytes> send(const std::string& method, const std::string& target, ByteView body = "");
+  Result<Bytes> send_once(const std::string& method, const std::string& target, ByteView body = "");
+  bool may_succeed_later() const;
 
   S3Location location_;
   std::stop_token stop_;
   std::unique_ptr<void, void (*)(void*)> curl_;
+  long status_ = 0;  // Of the last request. Zero if it got no whole answer.
 };
 
 constexpr size_t kS3RequestsAtOnce = 8;

@@ -1,1 +1,1 @@
-tercet_library(PkgConfig::sodium tercet::host::storage tercet::protocol::archive)
+tercet_library(PkgConfig::sodium tercet::cluster::records tercet::host::storage tercet::protocol::archive)

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "cluster/records/keys.h"
 #include "common/base/codec.h"
 #include "common/base/overloaded.h"
 
@@ -52,6 +53,13 @@ std::set<std::string> modules_used_by(const std::vector<LogRun>& runs) {
     for (const LoggedUpgrade& upgrade : run.upgrades) used.insert(upgrade.module);
   }
   return used;
+}
+
+// An old copy of etcd lacks guests that nobody has stopped. But the stop of a guest of format 4,
+// which has no roster, may not have been recorded.
+bool may_have_been_stopped(const Succession& succession) {
+  return succession.notes.roster.ids.empty() || succession.runs.empty() ||
+         succession.notes.stopped == succession.runs.back().spec.id;
 }
 
 }  // namespace
@@ -178,10 +186,24 @@ Catalog::Closing Catalog::close_logs(const std::function<std::string()>& draw_na
 
 // Retention.
 
+void Catalog::note_stops() {
+  std::set<std::string_view> recorded;
+  for (const auto& [id, site] : sites_) {
+    for (const SiteRecords::Record& record : site.records) recorded.insert(record.key);
+  }
+  for (auto& [id, each] : successions_) {
+    if (each.runs.empty()) continue;
+    const GuestSpec& spec = each.runs.back().spec;
+    if (recorded.contains(cluster::keys::stop(spec.tenant, spec.id))) each.notes.stopped = spec.id;
+  }
+}
+
 void Catalog::grow_older(Duration passed) {
+  note_stops();
   const std::set<GuestId> listed = listed_successions();
   for (auto& [id, each] : successions_) {
-    const bool was_stopped = each.unlisted_since && !listed.contains(id);
+    const bool was_stopped =
+        each.unlisted_since && !listed.contains(id) && may_have_been_stopped(each);
     each.notes.stopped_for = was_stopped ? each.notes.stopped_for + passed : Duration{};
   }
   for (auto& [hash, blob] : blobs_) blob.age += passed;
@@ -313,6 +335,14 @@ std::map<std::string, uint64_t> Catalog::files() const {
   }
   files.erase("");
   return files;
+}
+
+std::set<std::string> Catalog::files_of(const Succession& succession) const {
+  Catalog alone;
+  alone.replace_runs(succession.id, succession.runs, *this);
+  std::set<std::string> names;
+  for (const auto& [name, size] : alone.files()) names.insert(name);
+  return names;
 }
 
 std::optional<ReplayRange> Catalog::range_from(const LogRun& run, const ReplayBase& base) const {

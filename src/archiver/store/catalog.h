@@ -71,7 +71,8 @@ struct LogRun {
 struct SuccessionNotes {
   Roster roster;
   Duration stopped_for{};  // While this archiver ran, by a clock that cannot be set.
-  TERCET_FIELDS(roster, stopped_for)
+  GuestId stopped;         // The last of its guests whose stop a site has recorded.
+  TERCET_FIELDS(roster, stopped_for, stopped)
 };
 
 struct Succession {
@@ -172,6 +173,8 @@ class Catalog {
   std::map<std::string, uint64_t> bytes_beside_running_guests() const;
   // With their sizes.
   std::map<std::string, uint64_t> files() const;
+  // With its modules.
+  std::set<std::string> files_of(const Succession& succession) const;
 
   // The one that goes furthest, and of those the shortest. Empty if there is no whole run.
   std::optional<ReplayRange> best_range(const LogRun& run) const;
@@ -189,6 +192,7 @@ class Catalog {
   void put_site(SiteRecords site);
   std::set<GuestId> listed_successions() const;
   std::set<std::string> modules_in_use() const;
+  void note_stops();
   void prune_runs(Succession& succession, WallTime now) const;
   void prune_blobs();
 

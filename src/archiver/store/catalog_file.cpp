@@ -6,12 +6,13 @@ namespace tercet::archive {
 namespace {
 
 Result<CatalogFile> parse_catalog_records(std::vector<Bytes> records) {
+  const bool is_of_format_4 = records.size() < 2;
   while (records.size() < 2) records.emplace(records.begin());
   Decoder decoder{ByteView(records.back())};
   const auto last_block = decoder.take<uint64_t>();
   std::optional<Catalog> catalog = Catalog::parse({records.front(), Bytes(decoder.rest())});
   if (!catalog) return fail("the catalog is of a later release");
-  return CatalogFile{last_block, std::move(*catalog)};
+  return CatalogFile{last_block, std::move(*catalog), is_of_format_4};
 }
 
 std::vector<Bytes> catalog_records(uint64_t last_block, const Catalog::Printed& printed) {

@@ -25,6 +25,7 @@ struct CatalogFile {
 
   uint64_t last_block = 0;  // Of the journal, that it covers.
   Catalog catalog;
+  bool is_of_format_4 = false;
 };
 
 }  // namespace tercet::archive

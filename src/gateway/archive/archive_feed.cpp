@@ -241,8 +241,14 @@ const archive::SavedEntries& ArchiveFeed::pack_from(Index first) {
   for (size_t size = 0; first <= sequencer_.commit_index() && size < kEntriesPerMessageBytes;)
     size += entries.emplace_back(&log_[first++])->weight();
   const VirtualTime now = sequencer_.clock().virtual_time(loop_.now());
-  return last_packed_ =
-             archive::SavedEntries::pack(entries, loop_.wall_time() - now.time_since_epoch());
+  return last_packed_ = archive::SavedEntries::pack(entries, calendar() - now.time_since_epoch());
+}
+
+// The vote is only good to a second, so this machine's calendar serves while it agrees with that.
+WallTime ArchiveFeed::calendar() const {
+  const WallTime own = loop_.wall_time();
+  const WallTime voted = sequencer_.voted_calendar(loop_.now());
+  return std::chrono::abs(own - voted) <= 1s ? own : voted;
 }
 
 void ArchiveFeed::supply_snapshot(Follower& follower) {

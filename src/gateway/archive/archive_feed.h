@@ -99,6 +99,7 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
   enum class Haste { kMayGather, kNow, kLastChance };
   void send_entries(Follower& follower, Haste haste = Haste::kNow);
   const archive::SavedEntries& pack_from(Index first);
+  WallTime calendar() const;
   void supply_snapshot(Follower& follower);
   void count_quorum();
   bool has_quorum(const std::function<bool(const Follower&)>& counts) const;
