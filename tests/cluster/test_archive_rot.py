@@ -91,14 +91,19 @@ class BrokenFetches(LargeLedgerTest, SiteTest):
         self.await_archived()
         self.end("a1")
         [pages] = self.archive_of("a1").glob("pages-*")
-        flip_a_bit(pages)
+        for part in range(1, 8):
+            flip_a_bit(pages, pages.stat().st_size * part // 8 + 100)
         for host in cluster.ids("h"):
-            cluster.run("inject", host, "--delay=300ms", "--peer=a1")
+            cluster.run("inject", host, "--delay=100ms", "--peer=a1")
         self.launch("a1")
         links = {}
         wait_until("it has the snapshot, and asks for pages",
                    lambda: links.update(self.links_to_hosts()) or len(links) >= 2)
         self.launch([*links.values()][-1])
-        wait_until("it asks for both again", lambda: links.update(self.links_to_hosts()) or len(links) >= 3)
+        wait_until("it asks for both again", lambda: links.update(self.links_to_hosts()) or len(links) >= 4)
         wait_until("it has them", lambda: not self.links_to_hosts())
         self.await_archived()
+        self.lose_site()
+        self.open_new_site("a1")
+        cluster.run("restore", "books", "--from-archive")
+        self.check_ledger(PAYMENTS)
