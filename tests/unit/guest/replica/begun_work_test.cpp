@@ -48,6 +48,21 @@ TEST(EndlessJob, StopsSoonInAnOverlapWhileASlowChainEnds) {
   EXPECT_TRUE(shop.replica().is_settled());
 }
 
+TEST(EndlessJob, KeepsItsCountOfLinksInAContinuation) {
+  Jobber shop(Jobber::spec({}, true));
+  shop.ask({"/chain", "100000"});
+  EXPECT_EQ(shop.upgrade(Jobber::spec({}, true)), "");
+  shop.answer_for(200ms);
+  shop.run_for(1ms);
+  Driver next = shop.successor(1h);
+  for (uint64_t call = 3; call <= 5; ++call) {
+    EXPECT_FALSE(next.replica().is_settled());
+    next.deliver(CallResult{call, {200}});
+    next.run_for(1s);
+  }
+  EXPECT_THAT(next.log(), HasSubstr("work unfinished"));
+}
+
 TEST(EndlessJob, HoldsUpNoUpgradeOfAProgramWhoseSuccessorGetsItsResults) {
   Jobber shop(Jobber::spec());
   shop.ask({"/chain", "100000"});
@@ -84,6 +99,16 @@ TEST(FinishingProgram, TakesNoTimerUntilItsUpgradeIsRefused) {
   shop.ask({"/chain", "1"});
   EXPECT_NE(shop.upgrade(Jobber::spec()), "");
   EXPECT_THAT(shop.log(), testing::EndsWith("]\nfired\n"));
+}
+
+TEST(DrainingProgram, LeavesEveryTimerToTheNewOne) {
+  Jobber shop(Jobber::spec({"LOOKS=1"}, true));
+  shop.ask({"/timer", "2"});
+  shop.ask({"/chain", "1"});
+  EXPECT_EQ(shop.upgrade(Jobber::spec({"DEAF=1"}, true)), "");
+  shop.run_for(5s);
+  EXPECT_FALSE(shop.replica().is_settled());
+  EXPECT_THAT(shop.log(), Not(HasSubstr("fired")));
 }
 
 TEST(LedgerInMemory, IsNotDiscardedForAStoreThatHasOnlyWebhooksAndTimers) {
