@@ -118,6 +118,10 @@ constexpr Rule has_long_savepoints{Format::kFourth};
 constexpr Rule places_by_engine{Format::kFourth};
 // A store has timers and an outbox. It goes by the settings too.
 constexpr Rule has_agenda{Format::kFourth};
+// These three go by the settings too. See files/last_room.h, timer_order.h and process/webhook.h.
+constexpr Rule manages_last_room{Format::kFifth};
+constexpr Rule orders_overdue_timers{Format::kFifth};
+constexpr Rule checks_webhook_origins{Format::kFifth};
 // An old program with such settings may finish its requests beside the new one.
 constexpr Rule drains_old_programs{Format::kFourth};
 

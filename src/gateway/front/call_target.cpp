@@ -15,6 +15,9 @@ Result<CallTarget> target_of(const GuestSpec& spec, const Request& call) {
   if (!printable || !http::is_token(call.method) || call.method == "CONNECT")
     return fail("the call's method or URL is malformed");
   const net::UrlParts url = net::split_url(call.target);
+  // The reason reaches the guest's log, so it must not quote a password.
+  if (url.origin.find('@') != ByteView::npos)
+    return fail("a call's URL cannot have credentials: send an Authorization header");
   const Result<net::Origin> origin = net::parse_origin(url.origin);
   TERCET_TRY(origin);
   const std::string name = origin->text();

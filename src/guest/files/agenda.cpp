@@ -3,11 +3,13 @@
 #include <endian.h>
 
 #include "common/base/time.h"
+#include "guest/files/timer_order.h"
 
 namespace tercet::files {
 namespace {
 
 constexpr size_t kIndexPrefixSize = 1 + sizeof(uint64_t);
+constexpr size_t kPagesForAMove = 8;
 
 Bytes record_key(AgendaQueue queue, ByteView name) {
   return "?tog"[static_cast<size_t>(queue)] + Bytes(name);
@@ -26,24 +28,53 @@ uint64_t AgendaEntry::retry_delay() const {
   return std::min<Duration>(1s * (1 << doublings), 1h).count();
 }
 
-std::optional<ByteView> Agenda::first_index_key(AgendaQueue queue) {
-  const Bytes from = index_key(queue, 0, "");
-  const std::optional<ByteView> key = tree_.seek(from);
+Agenda::Mark Agenda::mark_of(AgendaQueue queue) const {
+  if (!has_marks_) return {};
+  return load_at<Marks>(pages_.agenda_notes(), 0).at(static_cast<size_t>(queue) - 1);
+}
+
+void Agenda::set_mark(AgendaQueue queue, const Mark& mark) {
+  TERCET_CHECK(has_marks_);
+  auto marks = load_at<Marks>(pages_.agenda_notes(), 0);
+  marks.at(static_cast<size_t>(queue) - 1) = mark;
+  pages_.set_agenda_notes(bytes_of(marks));
+}
+
+std::optional<ByteView> Agenda::index_key_from(AgendaQueue queue, ByteView from) {
+  const Bytes start = index_key(queue, 0, "");
+  const std::optional<ByteView> key = tree_.seek(std::max<ByteView>(start, from));
   const bool is_found =
-      key && pages_.check() && key->size() >= kIndexPrefixSize && key->front() == from.front();
+      key && pages_.check() && key->size() >= kIndexPrefixSize && key->front() == start.front();
   return is_found ? key : std::nullopt;
 }
 
+std::optional<Agenda::Turn> Agenda::next_turn(AgendaQueue queue) {
+  const std::optional<ByteView> first = index_key_from(queue, "");
+  if (!first) return std::nullopt;
+  const Mark mark = mark_of(queue);
+  if (*first > mark.key()) return Turn{*first, due_in(*first)};
+
+  // A pause as long as the first has been stuck is twice as long each time.
+  const uint64_t stuck_for = mark.since - std::min(mark.since, due_in(*first));
+  const uint64_t again_at =
+      mark.since + std::clamp<uint64_t>(pages_.room() < kPagesForAMove ? stuck_for : 0,
+                                        Duration(1s).count(), Duration(1h).count());
+  const std::optional<ByteView> next = index_key_from(queue, Bytes(mark.key()) + '\0');
+  return next && due_in(*next) <= again_at ? Turn{*next, due_in(*next)} : Turn{*first, again_at};
+}
+
 uint64_t Agenda::first_due_time(AgendaQueue queue) {
-  const std::optional<ByteView> key = first_index_key(queue);
-  return key ? due_in(*key) : kNothingDue;
+  const std::optional<Turn> turn = next_turn(queue);
+  return turn ? turn->time : kNothingDue;
 }
 
 std::optional<AgendaEntry> Agenda::first_due_by(AgendaQueue queue, uint64_t time) {
-  const std::optional<ByteView> key = first_index_key(queue);
-  if (!key || due_in(*key) > time) return std::nullopt;
-  std::optional<AgendaEntry> entry = find(queue, key->substr(kIndexPrefixSize));
-  if (entry && entry->progress.due == due_in(*key)) return entry;
+  const std::optional<Turn> turn = next_turn(queue);
+  if (!turn || turn->time > time) return std::nullopt;
+  const ByteView key = turn->index_key;
+  if (key <= mark_of(queue).key()) set_mark(queue, {});
+  std::optional<AgendaEntry> entry = find(queue, key.substr(kIndexPrefixSize));
+  if (entry && entry->progress.due == due_in(key)) return entry;
   pages_.set_error(kDamaged);
   return std::nullopt;
 }
@@ -78,22 +109,60 @@ void Agenda::erase(const AgendaEntry& entry) {
     tree_.set(index_key(entry.queue, entry.progress.due, entry.name), std::nullopt);
 }
 
-void Agenda::apply(const AgendaWrite& write, uint64_t now) {
+void Agenda::rewrite_record(const AgendaEntry& entry) {
+  tree_.set(record_key(entry.queue, entry.name), Bytes(bytes_of(entry.progress)) + entry.payload);
+}
+
+void Agenda::pass_over_first(AgendaQueue queue, uint64_t now, bool was_attempted) {
+  std::optional<AgendaEntry> entry = first_due_by(queue, now);
+  if (!entry) return;
+  if (was_attempted) ++entry->progress.attempts;
+  rewrite_record(*entry);
+  Mark mark = mark_of(queue);
+  if (index_key_from(queue, "") > mark.key()) mark.since = now;
+  mark.key_size = index_key(queue, entry->progress.due, entry->name)
+                      .copy(mark.key_bytes.data(), mark.key_bytes.size());
+  set_mark(queue, mark);
+}
+
+void Agenda::set_last_status(ByteView webhook, uint32_t status) {
+  std::optional<AgendaEntry> entry = find(AgendaQueue::kOutbox, webhook);
+  if (!entry) return;
+  entry->progress.last_status = status;
+  rewrite_record(*entry);
+}
+
+// A new entry must not wait with those that have had their turn.
+void Agenda::insert_after_mark(AgendaEntry entry) {
+  const Mark mark = mark_of(entry.queue);
+  if (mark.key_size > 0 && entry.progress.due <= due_in(mark.key())) {
+    if (const auto first = index_key_from(entry.queue, ""); !first || *first > mark.key()) {
+      set_mark(entry.queue, {});
+    } else {
+      entry.progress.due = due_in(mark.key()) + 1;
+    }
+  }
+  insert(entry);
+}
+
+void Agenda::apply(const AgendaWrite& write, uint64_t now, TimerOrder& order) {
   const std::optional<AgendaEntry> former = find(write.queue, write.name);
   if (former) erase(*former);
+  if (former && write.queue == AgendaQueue::kTimers) order.on_removed(former->progress);
   if (!write.value) return;
   const ByteView value = *write.value;
   switch (write.queue) {
     case AgendaQueue::kTimers: {
       if (value.size() < sizeof(int64_t)) return pages_.set_error(kInvalid);
-      // One that keeps setting itself in the past must not keep the others waiting.
-      const uint64_t due = std::max<int64_t>(load_at<int64_t>(value, 0), now);
-      return insert({write.queue, write.name, {due, now}, Bytes(value.substr(sizeof due))});
+      const auto time = load_at<int64_t>(value, 0);
+      return insert_after_mark(
+          {write.queue, write.name, order.progress_of(time), Bytes(value.substr(sizeof time))});
     }
     case AgendaQueue::kOutbox:
-      return insert({write.queue, write.name, {now, now}, Bytes(value)});
+      return insert_after_mark({write.queue, write.name, {now, now}, Bytes(value)});
     case AgendaQueue::kGivenUp:
-      if (former) insert({AgendaQueue::kOutbox, write.name, {now, now}, former->payload});
+      if (former)
+        insert_after_mark({AgendaQueue::kOutbox, write.name, {now, now}, former->payload});
   }
 }
 

@@ -3,8 +3,14 @@
 //
 // An entry has two keys. Its record is under (queue, name). An index key (queue in capitals, due
 // time, name) makes the first that is due one seek away. Errors are left in the pages.
+//
+// To put an entry off may take a page. If there is none, it is *passed over*: it stays where it is,
+// and a mark in page 0 says how far its queue has been served. Later entries go on, and may free
+// room. Those before the mark come again together, after about 1 s, 2 s, 4 s and so on up to an
+// hour, or after 1 s if there is room by then.
 #pragma once
 
+#include "common/base/format_rules.h"
 #include "guest/files/store_tree.h"
 
 namespace tercet::files {
@@ -16,7 +22,7 @@ struct AgendaEntry {
   // Times are of the guest's calendar, in nanoseconds since 1970.
   struct Progress {
     uint64_t due;
-    uint64_t created;
+    uint64_t created;  // Of a timer: see TimerOrder::progress_of().
     uint32_t attempts;
     uint32_t last_status;
   };
@@ -38,15 +44,20 @@ struct AgendaWrite {
   std::optional<ByteView> value;
 };
 
+class TimerOrder;
+
 class Agenda {
  public:
   static constexpr size_t kMaxName = 256;
   static constexpr uint64_t kNothingDue = UINT64_MAX;
 
   // `pages` must outlive it.
-  explicit Agenda(StorePages& pages)
-      : pages_(pages), tree_(pages, pages.agenda_root(), /*merges_nodes=*/true) {}
+  Agenda(StorePages& pages, Format format)
+      : pages_(pages),
+        tree_(pages, pages.agenda_root(), /*merges_nodes=*/true),
+        has_marks_(format_rules::manages_last_room(format)) {}
 
+  // Of the timers or the outbox.
   uint64_t first_due_time(AgendaQueue queue);
   std::optional<AgendaEntry> first_due_by(AgendaQueue queue, uint64_t time);
   std::optional<AgendaEntry> find(AgendaQueue queue, ByteView name);
@@ -56,13 +67,37 @@ class Agenda {
   void insert(const AgendaEntry& entry);
   // Requires: `entry` is as it was read.
   void erase(const AgendaEntry& entry);
-  void apply(const AgendaWrite& write, uint64_t now);
+  void apply(const AgendaWrite& write, uint64_t now, TimerOrder& order);
+
+  // These two take no page.
+  void pass_over_first(AgendaQueue queue, uint64_t now, bool was_attempted);
+  void set_last_status(ByteView webhook, uint32_t status);
 
  private:
-  std::optional<ByteView> first_index_key(AgendaQueue queue);
+  struct Mark {
+    uint64_t since;     // When the first entry before it was passed over.
+    uint64_t key_size;  // Zero if there is no mark.
+    std::array<char, kMaxName + 16> key_bytes;
+
+    // In the index, of the last entry that was passed over.
+    ByteView key() const { return bytes_of(key_bytes).substr(0, key_size); }
+  };
+  using Marks = std::array<Mark, 2>;
+  struct Turn {
+    ByteView index_key;
+    uint64_t time;
+  };
+
+  Mark mark_of(AgendaQueue queue) const;
+  void set_mark(AgendaQueue queue, const Mark& mark);
+  std::optional<ByteView> index_key_from(AgendaQueue queue, ByteView from);
+  std::optional<Turn> next_turn(AgendaQueue queue);
+  void rewrite_record(const AgendaEntry& entry);
+  void insert_after_mark(AgendaEntry entry);
 
   StorePages& pages_;
   StoreTree tree_;
+  const bool has_marks_;
 };
 
 }  // namespace tercet::files

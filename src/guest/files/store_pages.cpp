@@ -18,7 +18,9 @@ StorePages::StorePages(FileSystem& files, bool counts_free_pages)
   file_ = *file;
   if (node.size == 0) return;
   end_ = pages_in_file_ = node.size / kBlockSize;
-  header_ = load_at<Header>(files_.nodes().block(*file_, 0), 0);
+  const ByteView first_page = files_.nodes().block(*file_, 0);
+  header_ = load_at<Header>(first_page, 0);
+  notes_ = first_page.substr(sizeof header_);
   if (header_.magic != kMagic) set_error(kDamaged);
   if (counts_free_pages_ && header_.counted_free == 0) header_.first_uncounted = header_.first_free;
 }
@@ -105,17 +107,18 @@ Bytes StorePages::read_chain(Chain chain) {
   return bytes;
 }
 
-bool StorePages::takes_reserved_room() const {
+bool StorePages::takes_reserved_room(size_t reserved) const {
   const NodeTable& nodes = files_.nodes();
-  if (nodes.kept_free() == 0 || pages_taken_ <= 0) return false;
-  return nodes.unused_blocks() + header_.counted_free < nodes.kept_free() + (end_ - pages_in_file_);
+  if (reserved == 0 || pages_taken_ <= 0) return false;
+  return nodes.unused_blocks() + header_.counted_free < reserved + (end_ - pages_in_file_);
 }
 
-Outcome<> StorePages::flush(Timestamp now) {
+Outcome<> StorePages::flush(Timestamp now, size_t pages_to_leave) {
   if (counts_free_pages_ && !changed_.empty()) count_more_free_pages();
   TERCET_TRY(check());
   if (changed_.empty()) return {};
-  if (takes_reserved_room()) return refuse(kNoSpace);
+  if (takes_reserved_room(std::max(files_.nodes().kept_free(), pages_to_leave)))
+    return refuse(kNoSpace);
   const Outcome<NodeId> file =
       file_ ? *file_ : files_.open({kRoot, kFileName}, {.create = true, .write = true}, now);
   TERCET_TRY(file);
@@ -123,6 +126,7 @@ Outcome<> StorePages::flush(Timestamp now) {
   // A file takes its quota as it grows, so nothing can fail after this.
   TERCET_TRY(nodes.resize_within_quota(*file, uint64_t{end_} * kBlockSize, now));
   nodes.write(*file, 0, bytes_of(header_));
+  if (new_notes_) nodes.write(*file, sizeof header_, *new_notes_);
   for (const auto& [page, bytes] : changed_) {
     nodes.write(*file, uint64_t{page} * kBlockSize, bytes_of(bytes));
   }

@@ -52,6 +52,10 @@ class StorePages {
   // The root of the tree, or 0 if there is none yet.
   PageId& root() { return header_.root; }
   PageId& agenda_root() { return header_.agenda_root; }
+  // The bytes of page 0 that follow its header, which are the Agenda's. A change to them is flushed
+  // only if a page has changed too.
+  ByteView agenda_notes() const { return new_notes_ ? ByteView(*new_notes_) : notes_; }
+  void set_agenda_notes(ByteView notes) { new_notes_ = notes; }
 
   // Both stay valid as long as this object does.
   ByteView read(PageId page);
@@ -70,9 +74,12 @@ class StorePages {
   size_t changed_pages() const { return changed_.size(); }
   // Empty if there is no sound store, or its free pages have yet to be counted.
   std::optional<size_t> free_pages() const;
+  // Those and the unused quota, before any change.
+  size_t room() const { return files_.nodes().unused_blocks() + free_pages().value_or(0); }
+  int64_t pages_taken() const { return pages_taken_; }
 
-  // The last use of this object, if there is one.
-  Outcome<> flush(Timestamp now);
+  // The last change to this object, if there is one. If it takes pages, it must leave so many.
+  Outcome<> flush(Timestamp now, size_t pages_to_leave = 0);
 
   void set_error(Errno error) { error_ = error_.value_or(error); }
   Outcome<> check() const { return error_ ? refuse(*error_) : Outcome<>(); }
@@ -96,12 +103,14 @@ class StorePages {
   static constexpr size_t kMostCountedAtOnce = 1024;
 
   void count_more_free_pages();
-  bool takes_reserved_room() const;
+  bool takes_reserved_room(size_t reserved) const;
 
   FileSystem& files_;
   const bool counts_free_pages_;
   std::optional<NodeId> file_;
   Header header_{.magic = kMagic};  // It is page 0.
+  ByteView notes_;
+  std::optional<Bytes> new_notes_;
   PageId pages_in_file_ = 0;
   PageId end_ = 1;
   int64_t pages_taken_ = 0;  // Those allocated, less those freed.

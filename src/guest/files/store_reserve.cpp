@@ -15,6 +15,14 @@ constexpr size_t kFewestResultsInMean = 16;
 constexpr size_t kBlocksOfUnknownBooking = (128 << 10) / kBlockSize;
 constexpr size_t kMostUnknownBookings = 512;
 
+// The first booking may be what makes the store.
+bool lacks_room_for_bookings(FileSystem& files, size_t blocks, uint64_t results) {
+  if (files.nodes().unused_blocks() >= blocks) return false;
+  return lacks_room(files, blocks) || (results == 0 && !inspect_store(files, &StorePages::exists));
+}
+
+}  // namespace
+
 size_t margin_of(const NodeTable& nodes) {
   return std::min(kLargestMargin, nodes.quota_blocks() / 4);
 }
@@ -25,14 +33,6 @@ bool lacks_room(FileSystem& files, size_t blocks) {
   const std::optional<size_t> free = inspect_store(files, &StorePages::free_pages);
   return free && unused + *free < blocks;
 }
-
-// The first booking may be what makes the store.
-bool lacks_room_for_bookings(FileSystem& files, size_t blocks, uint64_t results) {
-  if (files.nodes().unused_blocks() >= blocks) return false;
-  return lacks_room(files, blocks) || (results == 0 && !inspect_store(files, &StorePages::exists));
-}
-
-}  // namespace
 
 bool is_store_full(FileSystem& files) { return lacks_room(files, margin_of(files.nodes())); }
 

@@ -18,12 +18,16 @@
 #include <vector>
 
 #include "common/base/fields.h"
+#include "common/base/format_rules.h"
 #include "common/model/data_fill.h"
 #include "guest/files/file_system.h"
 
 namespace tercet::files {
 
-// True if less than the margin is free. False for a guest that has no store.
+size_t margin_of(const NodeTable& nodes);  // In blocks.
+// False for a guest that has no store.
+bool lacks_room(FileSystem& files, size_t blocks);
+// Whether it lacks room for the margin.
 bool is_store_full(FileSystem& files);
 DataFill measure_fill(FileSystem& files);
 
@@ -44,7 +48,10 @@ class StoreReserve {
   bool awaits_any() const { return !open_calls_.empty(); }
   // Requires: awaits(call).
   void on_result_delivered(uint64_t call);
-  void on_result_read() { is_booking_ = !open_calls_.empty(); }
+  void on_result_read(Format format) {
+    is_booking_ = !open_calls_.empty() || format_rules::manages_last_room(format);
+  }
+  bool is_booking() const { return is_booking_; }
   void on_other_work() { is_booking_ = false; }
   // `bytes` is the size of its writes.
   void on_commit(size_t bytes);

@@ -2,11 +2,13 @@
 
 #include "common/base/format_rules.h"
 #include "guest/files/costs.h"
+#include "guest/files/timer_order.h"
 
 namespace tercet::files {
 
 Transaction::Transaction(FileSystem& files, ByteView writes, Format format)
-    : pages_(files, format_rules::manages_store_space(format)),
+    : format_(format),
+      pages_(files, format_rules::manages_store_space(format)),
       tree_(pages_, pages_.root(), format_rules::manages_store_space(format)) {
   for (size_t count = 1, total = 0; !writes.empty(); ++count) {
     auto [key_size, marked_size] = load_at<WriteHeader>(writes, 0);
@@ -79,7 +81,7 @@ Outcome<Bytes> Transaction::scan(ByteView from, size_t room) {
   return outcome_of(list);
 }
 
-Outcome<> Transaction::commit(Timestamp now) {
+Outcome<> Transaction::commit(Timestamp now, size_t pages_to_leave) {
   // For a few writes, the second descents would cost more than they are likely to save.
   constexpr size_t kFewestPrefetched = 8;
   if (writes_.size() >= kFewestPrefetched && pages_.is_on_disk()) {
@@ -94,11 +96,13 @@ Outcome<> Transaction::commit(Timestamp now) {
       if (deletes != value.has_value()) tree_.set(key, value);
     }
   }
+  Agenda agenda(pages_, format_);
+  TimerOrder order(agenda_writes_, now, format_);
   for (const AgendaWrite& write : agenda_writes_) {
     TERCET_TRY(pages_.check());
-    Agenda(pages_).apply(write, now);
+    agenda.apply(write, now, order);
   }
-  return pages_.flush(now);
+  return pages_.flush(now, pages_to_leave);
 }
 
 }  // namespace tercet::files

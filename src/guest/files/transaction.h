@@ -41,11 +41,18 @@ class Transaction {
   // The caller names each new webhook.
   std::vector<AgendaWrite>& agenda_writes() { return agenda_writes_; }
   // It may also fail with kNoSpace. After any failure, the store is as it was.
-  Outcome<> commit(Timestamp now);
+  Outcome<> commit(Timestamp now, size_t pages_to_leave = 0);
+  // Of the store, by that commit. Either may be below zero.
+  struct Growth {
+    int64_t pages;
+    int64_t bytes;  // Within the leaves that hold the tenant's keys.
+  };
+  Growth growth() const { return {pages_.pages_taken(), tree_.bytes_added()}; }
 
  private:
   Outcome<Bytes> outcome_of(std::optional<ByteView> found) const;
 
+  Format format_;
   StorePages pages_;
   StoreTree tree_;
   std::map<ByteView, std::optional<ByteView>> writes_;  // The last to each key.

@@ -1,9 +1,11 @@
 #include "guest/process/message_rules.h"
 
 #include <absl/strings/ascii.h>
+#include <arpa/inet.h>
 #include <strings.h>
 
 #include <algorithm>
+#include <charconv>
 #include <utility>
 
 namespace tercet::guest {
@@ -84,6 +86,22 @@ bool is_url(ByteView url) {
          std::ranges::all_of(url, [](char c) { return absl::ascii_isgraph(c); });
 }
 
+bool is_host(ByteView host) {
+  constexpr size_t kLongestName = 253;  // Without a final dot.
+  if (in6_addr ignored; host.starts_with('[') && host.ends_with(']'))
+    return inet_pton(AF_INET6, Bytes(host.substr(1, host.size() - 2)).c_str(), &ignored) == 1;
+  return !host.empty() && host.size() <= kLongestName + (host.ends_with('.') ? 1 : 0) &&
+         std::ranges::all_of(host, [](char c) {
+           return absl::ascii_isalnum(c) || c == '.' || c == '-' || c == '_';
+         });
+}
+
+bool is_port(ByteView text) {
+  uint16_t port = 0;
+  const auto [stop, error] = std::from_chars(text.begin(), text.end(), port);
+  return error == std::errc{} && stop == text.end();
+}
+
 }  // namespace
 
 bool same_name(ByteView left, ByteView right) {
@@ -92,6 +110,18 @@ bool same_name(ByteView left, ByteView right) {
 
 bool may_be_in_reply(ByteView name) {
   return !is_reserved(name) && !same_name(name, "idempotency-key");
+}
+
+ByteView authority_of(ByteView url) {
+  url.remove_prefix(url.find("//") + 2);
+  return url.substr(0, url.find_first_of("/?#"));
+}
+
+bool has_sound_origin(ByteView url) {
+  const ByteView authority = authority_of(url);
+  const size_t colon = authority.ends_with(']') ? ByteView::npos : authority.rfind(':');
+  return is_host(authority.substr(0, colon)) &&
+         (colon == ByteView::npos || is_port(authority.substr(colon + 1)));
 }
 
 MessageVerdict check_reply(uint32_t status, ByteView headers, ByteView body, bool may_be_replayed,

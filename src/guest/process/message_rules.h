@@ -31,6 +31,15 @@ bool same_name(ByteView left, ByteView right);
 // False for the name of a header that only Tercet may give a reply.
 bool may_be_in_reply(ByteView name);
 
+// These three require a URL that check_call() accepts.
+inline ByteView origin_of(ByteView url) {
+  return url.substr(0, url.find_first_of("/?", url.find("//") + 2));
+}
+// What lies between the scheme and the path.
+ByteView authority_of(ByteView url);
+// Whether that is a host, and perhaps a port. A test holds this to the gateway's parse_origin().
+bool has_sound_origin(ByteView url);
+
 // With `may_be_replayed` it may have Idempotent-Replayed, which its gateway takes out. A guest
 // that passes on a call's result finds that header there only after a change of gateway.
 MessageVerdict check_reply(uint32_t status, ByteView headers, ByteView body,

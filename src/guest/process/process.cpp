@@ -153,7 +153,10 @@ bool Process::run(VirtualTime horizon, uint64_t limit) {
   return true;
 }
 
-bool Process::can_take_result(uint64_t /*call*/, size_t size) const {
+bool Process::can_take_result(uint64_t call, size_t size) const {
+  if (context_.manages_last_room() && context_.reserve.awaits(call) &&
+      !context_.marks.last_room.has_room_for_result(*context_.files, size, deadline_as_uptime()))
+    return false;
   return !context_.server || context_.server->sockets.has_room_for_result(
                                  size, most_events(), max_body(context_.format));
 }
@@ -174,7 +177,12 @@ void Process::tell_reserve_of(const GuestEvent& event) {
   reserve.on_other_work();
   // A request may have the number of a call.
   const auto input = reserve.awaits(event.id) ? decode<Input>(event.input.view()) : std::nullopt;
-  if (input && std::holds_alternative<CallResult>(*input)) reserve.on_result_delivered(event.id);
+  if (const auto* result = input ? std::get_if<CallResult>(&*input) : nullptr) {
+    reserve.on_result_delivered(event.id);
+    if (context_.manages_last_room())
+      context_.marks.last_room.on_result(event.id, result->response.status, event.input.size(),
+                                         uptime());
+  }
   context_.apply_reserve();
 }
 
@@ -323,7 +331,7 @@ void Process::read_first_due() const {
   if (!format_rules::has_agenda(context_.format)) return;
   first_due_ = files::inspect_store(*context_.files, [&](files::StorePages& pages) {
     if (pages.agenda_root() == 0) return first_due_;
-    files::Agenda agenda(pages);
+    files::Agenda agenda(pages, context_.format);
     return FirstDue{file_writes(), agenda.first_due_time(files::AgendaQueue::kTimers),
                     agenda.first_due_time(files::AgendaQueue::kOutbox)};
   });

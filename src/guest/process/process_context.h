@@ -15,6 +15,7 @@
 #include "common/spec/spec.h"
 #include "guest/files/agenda.h"
 #include "guest/files/descriptor_table.h"
+#include "guest/files/last_room.h"
 #include "guest/files/store_reserve.h"
 #include "guest/memory/paged_memory.h"
 #include "guest/process/clock.h"
@@ -79,9 +80,10 @@ struct ProgramMarks {
   OpenTransaction transaction;
   bool has_work = false;      // It has begun some that an upgrade must wait for, as for a request.
   bool lacks_memory = false;  // A memory.grow has been refused since it took its last event.
+  files::LastRoom last_room;
 
   bool operator==(const ProgramMarks&) const = default;
-  TERCET_FIELDS(transaction, has_work, lacks_memory)
+  TERCET_FIELDS(transaction, has_work, lacks_memory, last_room)
 };
 
 struct ProcessContext {
@@ -125,6 +127,9 @@ struct ProcessContext {
   // Only a rehearsal has files that are not mounted. Its call never leaves, and to mount them would
   // cost the guest milliseconds.
   bool keeps_reserve() const { return can_commit && files.is_mounted(); }
+  bool manages_last_room() const {
+    return keeps_reserve() && format_rules::manages_last_room(format);
+  }
   // After any change to `reserve`.
   void apply_reserve() const {
     if (keeps_reserve()) files->nodes().keep_free(reserve.blocks_to_keep_free(files->nodes()));
@@ -134,13 +139,17 @@ struct ProcessContext {
   template <class Change>
   files::Outcome<> change_agenda(const Change& change) {
     files::StorePages pages(*files, /*counts_free_pages=*/true);
-    files::Agenda agenda(pages);
+    files::Agenda agenda(pages, format);
     change(agenda);
     files->nodes().keep_free(0);
     const files::Outcome<> committed = pages.flush(calendar_time());
     apply_reserve();
     instance.charge(files->take_cost());
     return committed;
+  }
+  // Whether that found no page for an entry's move.
+  bool must_pass_over(const files::Outcome<>& moved) const {
+    return !moved && moved.error() == files::kNoSpace && format_rules::manages_last_room(format);
   }
   bool is_socket(const files::OpenFile& open) const { return server && open.is_socket(); }
 

@@ -85,6 +85,21 @@ Value mark_transaction(ProcessContext& context, Arguments arguments) {
   return is_stale ? value_of(StoreError::kStale) : 0;
 }
 
+// `size` is that of its writes.
+files::Outcome<> commit(ProcessContext& context, files::Transaction& transaction, size_t size) {
+  files::LastRoom& last_room = context.marks.last_room;
+  const bool is_booking = context.reserve.is_booking();
+  const bool is_managed = context.manages_last_room() && size > 0;
+  files::NodeTable& nodes = context.files->nodes();
+  if (is_managed && last_room.expects_booking(context.uptime())) nodes.keep_free(0);
+  const files::Outcome<> outcome = transaction.commit(
+      context.calendar_time(), is_managed ? last_room.pages_to_leave(nodes, is_booking) : 0);
+  if (outcome) context.reserve.on_commit(size);
+  if (outcome && is_managed) last_room.on_commit(transaction.growth(), is_booking);
+  context.apply_reserve();
+  return outcome;
+}
+
 Value store_commit(ProcessContext& context, Arguments arguments) {
   if (context.marks.transaction.is_stale()) return value_of(StoreError::kStale);
   files::Transaction transaction(*context.files, context.view(arguments[0], arguments[1]),
@@ -93,14 +108,14 @@ Value store_commit(ProcessContext& context, Arguments arguments) {
     if (write.queue != AgendaQueue::kOutbox || !write.value) continue;
     context.instance.charge(context.files->take_cost() +
                             std::min(write.value->size(), 2 * kMaxHeaders));
-    if (!Webhook::parse(*write.value)) return value_of(StoreError::kBadWebhook);
+    const bool is_sound = format_rules::checks_webhook_origins(context.format)
+                              ? Webhook::can_be_sent(*write.value)
+                              : Webhook::parse(*write.value).has_value();
+    if (!is_sound) return value_of(StoreError::kBadWebhook);
     write.name = draw_webhook_id(context);
   }
-  return store_result(context, transaction.commit(context.calendar_time()).map([&] {
-    context.reserve.on_commit(arguments[1]);
-    context.apply_reserve();
-    return size_t{0};
-  }));
+  return store_result(context,
+                      commit(context, transaction, arguments[1]).map([] { return size_t{0}; }));
 }
 
 Value watch_timers(ProcessContext& context, Arguments) {
@@ -118,7 +133,7 @@ Value take_timer(ProcessContext& context, Arguments arguments) {
   }
   const uint64_t time = context.calendar_time();
   files::Outcome<size_t> size = files::refuse(files::kNoEntry);
-  const files::Outcome<> changed = context.change_agenda([&](files::Agenda& agenda) {
+  files::Outcome<> changed = context.change_agenda([&](files::Agenda& agenda) {
     std::optional<files::AgendaEntry> timer = agenda.first_due_by(AgendaQueue::kTimers, time);
     if (!timer) return;
     const auto name_size = static_cast<uint32_t>(timer->name.size());
@@ -131,6 +146,11 @@ Value take_timer(ProcessContext& context, Arguments arguments) {
     agenda.insert(*timer);
   });
   // A full store still runs its timers, which may be what empties it.
+  if (context.must_pass_over(changed)) {
+    changed = context.change_agenda([&](files::Agenda& agenda) {
+      agenda.pass_over_first(AgendaQueue::kTimers, time, /*was_attempted=*/true);
+    });
+  }
   context.watches_timers = changed || changed.error() == files::kNoSpace;
   return store_result(context, context.watches_timers ? size : files::refuse(changed.error()));
 }

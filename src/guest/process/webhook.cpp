@@ -20,6 +20,25 @@ constexpr size_t kMaxSigningKey = 1024;
 constexpr ByteView kBase64KeyPrefix = "whsec_";
 constexpr uint64_t kSha256Number = 256;
 
+bool has_header(const Bytes& headers, ByteView lower_case_name) {
+  return absl::AsciiStrToLower('\n' + headers).find(fmt::format("\n{}:", lower_case_name)) !=
+         Bytes::npos;
+}
+
+Bytes percent_decoded(ByteView text) {
+  Bytes decoded;
+  for (size_t at = 0; at < text.size(); ++at) {
+    if (text[at] == '%' && at + 2 < text.size() && absl::ascii_isxdigit(text[at + 1]) &&
+        absl::ascii_isxdigit(text[at + 2])) {
+      decoded += absl::HexStringToBytes(Bytes(text.substr(at + 1, 2)));
+      at += 2;
+    } else {
+      decoded += text[at];
+    }
+  }
+  return decoded;
+}
+
 }  // namespace
 
 std::optional<Webhook> Webhook::parse(ByteView encoded) {
@@ -36,8 +55,8 @@ std::optional<Webhook> Webhook::parse(ByteView encoded) {
   if (headers.size() > kMaxHeaders - kRoomForAddedHeaders || key.size() > kMaxSigningKey ||
       check_call({kAttemptTimeout, {"POST", url, headers, encoded}}) != MessageVerdict::kAccepted)
     return std::nullopt;
-  Webhook webhook{layout.retry_seconds == 0 ? kUsualRetrySpan : 1s * layout.retry_seconds, url,
-                  headers, Bytes(key), encoded};
+  Webhook webhook{layout.retry_seconds == 0 ? kUsualRetrySpan : 1s * layout.retry_seconds,
+                  Bytes(url), Bytes(headers), Bytes(key), encoded};
   if (key.starts_with(kBase64KeyPrefix) &&
       (!absl::Base64Unescape(Bytes(key.substr(kBase64KeyPrefix.size())), &webhook.signing_key) ||
        webhook.signing_key.empty()))
@@ -45,10 +64,28 @@ std::optional<Webhook> Webhook::parse(ByteView encoded) {
   return webhook;
 }
 
+bool Webhook::can_be_sent(ByteView encoded) {
+  std::optional<Webhook> webhook = parse(encoded);
+  if (!webhook) return false;
+  webhook->move_credentials_to_header();
+  return has_sound_origin(webhook->url) &&
+         webhook->headers.size() <= kMaxHeaders - kRoomForAddedHeaders;
+}
+
+void Webhook::move_credentials_to_header() {
+  const ByteView authority = authority_of(url);
+  const size_t end = authority.rfind('@');
+  if (end == ByteView::npos) return;
+  Bytes credentials = percent_decoded(authority.substr(0, end));
+  if (authority.find(':') > end) credentials += ':';
+  if (end > 0 && !has_header(headers, "authorization"))
+    headers += fmt::format("Authorization: Basic {}\r\n", absl::Base64Escape(credentials));
+  url.erase(authority.data() - url.data(), end + 1);
+}
+
 Bytes Webhook::headers_of_attempt(ByteView id, uint64_t unix_seconds) const {
   Bytes all(headers);
-  if (absl::AsciiStrToLower('\n' + all).find("\nidempotency-key:") == Bytes::npos)
-    all += fmt::format("Idempotency-Key: {}\r\n", id);
+  if (!has_header(headers, "idempotency-key")) all += fmt::format("Idempotency-Key: {}\r\n", id);
   if (signing_key.empty()) return all;
   const Bytes signature = crypto::hmac(*crypto::find_hash(kSha256Number), signing_key,
                                        fmt::format("{}.{}.{}", id, unix_seconds, body));

@@ -11,16 +11,20 @@ struct Webhook {
   static constexpr Duration kAttemptTimeout = 30s;
   static constexpr Duration kUsualRetrySpan = 72h;
 
-  // Empty unless it can be sent. The views are into `encoded`, which need not be trusted.
+  // Empty if it is malformed. The body is a view into `encoded`, which need not be trusted.
   static std::optional<Webhook> parse(ByteView encoded);
+
+  // Whether a gateway would take its URL and its headers, once its credentials are moved.
+  static bool can_be_sent(ByteView encoded);
 
   // With its idempotency key, and with a signature by Standard Webhooks if it has a signing key.
   Bytes headers_of_attempt(ByteView id, uint64_t unix_seconds) const;
-  ByteView origin() const { return url.substr(0, url.find_first_of("/?", url.find("//") + 2)); }
+  // Turns the URL's "user:password@" into an Authorization header, unless it has one already.
+  void move_credentials_to_header();
 
   Duration retry_for;
-  ByteView url;
-  ByteView headers;
+  Bytes url;
+  Bytes headers;
   Bytes signing_key;
   ByteView body;
 };

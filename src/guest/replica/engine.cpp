@@ -303,10 +303,10 @@ VirtualTime Engine::oldest_input_for_brake() const {
   return oldest && *oldest <= process().now() ? *oldest : kNever;
 }
 
-// See guest/files/store_reserve.h.
+// See guest/files/store_reserve.h. A result that waits may need the room that a request would free.
 bool Engine::keeps_reserve_for_open_calls() const {
   return !plain_.calls.outputs().empty() && (!supervisor_.is_busy() || supervisor_.only_drains()) &&
-         !is_halted() && process().holds_requests_for_bookings();
+         !is_halted() && waiting_results_.empty() && process().holds_requests_for_bookings();
 }
 
 bool Engine::takes_requests() const {
@@ -803,8 +803,15 @@ void Engine::take_result(const CallResult& result, InputId id, SharedBytes encod
                          VirtualTime now) {
   const uint64_t call = result.call;
   if (waiting_results_.has(call)) return;
-  if (!can_take_result(call, encoded.size()) && plain_.calls.is_open(call)) [[unlikely]]
+  if (!can_take_result(call, encoded.size()) && plain_.calls.is_open(call)) [[unlikely]] {
+    if (waiting_results_.empty() && process().data_fill().store_is_full) {
+      fill_.report(now);
+      tell_tenant(
+          "[tercet: results wait for room in the store. Delete some keys, or raise --data-mib.]\n",
+          now);
+    }
     return waiting_results_.add(call, id, now, encoded.view());
+  }
   if (result.response.status != 0)
     plain_.brake.value.on_answer(plain_.calls, limits().many, call, now);
   if (!plain_.calls.close(call)) return;

@@ -26,6 +26,13 @@ bool is_webhook_id(ByteView name) {
   return name.size() == 36 && name.find_first_not_of("0123456789abcdef-") == ByteView::npos;
 }
 
+std::optional<Webhook> as_sent(const AgendaEntry& entry, const guest::Process& process) {
+  std::optional<Webhook> webhook = Webhook::parse(entry.payload);
+  if (webhook && format_rules::checks_webhook_origins(process.context().format))
+    webhook->move_credentials_to_header();
+  return webhook;
+}
+
 }  // namespace
 
 OutboxSender::OutboxSender(std::vector<InFlight> restored) : in_flight_(std::move(restored)) {
@@ -58,14 +65,14 @@ std::optional<OutboxSender::Attempt> OutboxSender::begin_attempt(guest::Process&
   std::optional<Attempt> attempt;
   bool was_due = false;
   process.charge(kCostOfScannedAttempt * in_flight_.size());
-  const files::Outcome<> changed = process.change_agenda([&](files::Agenda& agenda) {
+  files::Outcome<> changed = process.change_agenda([&](files::Agenda& agenda) {
     std::optional<AgendaEntry> entry = agenda.first_due_by(AgendaQueue::kOutbox, now);
     if (!entry) return;
     was_due = true;
     agenda.erase(*entry);
     process.charge(crypto::cost::of_hashing(entry->payload.size()));
-    const std::optional<Webhook> webhook = Webhook::parse(entry->payload);
-    InFlight next{number, entry->name, webhook ? checksum(webhook->origin()) : 0,
+    const std::optional<Webhook> webhook = as_sent(*entry, process);
+    InFlight next{number, entry->name, webhook ? checksum(guest::origin_of(webhook->url)) : 0,
                   static_cast<uint32_t>(entry->payload.size())};
     if (!webhook || !is_webhook_id(entry->name)) {
       entry->queue = AgendaQueue::kGivenUp;
@@ -74,7 +81,7 @@ std::optional<OutboxSender::Attempt> OutboxSender::begin_attempt(guest::Process&
     } else {
       ++entry->progress.attempts;
       entry->progress.due = now + Webhook::kAttemptTimeout.count() + entry->retry_delay();
-      attempt = {Bytes(webhook->url),
+      attempt = {webhook->url,
                  webhook->headers_of_attempt(entry->name, now / kNanosecondsPerSecond),
                  Bytes(webhook->body)};
       bytes_ += next.size;
@@ -83,6 +90,11 @@ std::optional<OutboxSender::Attempt> OutboxSender::begin_attempt(guest::Process&
     agenda.insert(*entry);
   });
   // In a store with no free page the attempt leaves all the same, since its success makes room.
+  if (process.context().must_pass_over(changed)) {
+    changed = process.change_agenda([&](files::Agenda& agenda) {
+      agenda.pass_over_first(AgendaQueue::kOutbox, now, attempt.has_value());
+    });
+  }
   if (!changed || !was_due) paused_until_ = process.now() + 1s;
   return attempt;
 }
@@ -100,13 +112,15 @@ std::string OutboxSender::record_result(guest::Process& process, ByteView id,
                                         const Response& response) {
   const uint64_t now = process.calendar_time();
   const bool is_delivered = response.status / 100 == 2;
-  std::string complaint;
+  std::optional<AgendaEntry> failed;
+  Bytes origin;
   process.charge(kCostOfScannedAttempt * in_flight_.size());
+  const VirtualTime began = process.now();
   const files::Outcome<> changed = process.change_agenda([&](files::Agenda& agenda) {
     std::optional<AgendaEntry> entry = agenda.find(AgendaQueue::kOutbox, id);
     if (entry) agenda.erase(*entry);
     if (!entry || is_delivered) return;
-    const Webhook webhook = Webhook::parse(entry->payload).value_or(Webhook{});
+    const Webhook webhook = as_sent(*entry, process).value_or(Webhook{});
     const uint64_t last_attempt_at = entry->progress.created + webhook.retry_for.count();
     const bool gives_up = now >= last_attempt_at;
     // Up to a quarter more, so that those that failed together do not all come back together.
@@ -115,16 +129,24 @@ std::string OutboxSender::record_result(guest::Process& process, ByteView id,
     entry->progress.last_status = response.status;
     if (gives_up) entry->queue = AgendaQueue::kGivenUp;
     agenda.insert(*entry);
-    if (!gives_up && process.now() < next_complaint_at_) return;
-    next_complaint_at_ = process.now() + 1s;
-    complaint = fmt::format(
-        "[tercet: attempt {} of webhook {} to {:.200} failed: {:.200}. It {}.]\n",
-        entry->progress.attempts, id, webhook.origin(),
-        response.status == 0 ? Bytes(response.body) : fmt::format("status {}", response.status),
-        gives_up ? "is given up" : "will be sent again");
+    origin = guest::origin_of(webhook.url);
+    failed = std::move(entry);
   });
   if (changed && is_delivered) paused_until_ = {};
-  return complaint;
+  if (!failed) return "";
+  const bool stays = process.context().must_pass_over(changed);
+  if (stays) {
+    std::ignore = process.change_agenda(
+        [&](files::Agenda& agenda) { agenda.set_last_status(id, response.status); });
+  }
+  const bool is_given_up = failed->queue == AgendaQueue::kGivenUp && !stays;
+  if (!is_given_up && began < next_complaint_at_) return "";
+  next_complaint_at_ = began + 1s;
+  return fmt::format(
+      "[tercet: attempt {} of webhook {} to {:.200} failed: {:.200}. It {}.]\n",
+      failed->progress.attempts, id, origin,
+      response.status == 0 ? Bytes(response.body) : fmt::format("status {}", response.status),
+      is_given_up ? "is given up" : "will be sent again");
 }
 
 }  // namespace tercet::replica

@@ -1,9 +1,11 @@
-tercet_unit_test(replica tercet::cluster::api tercet::guest::replica wasm_kit nlohmann_json::nlohmann_json)
+tercet_unit_test(replica tercet::cluster::api tercet::guest::replica tercet::platform::os
+                 wasm_kit nlohmann_json::nlohmann_json)
 tercet_guest(puppet puppet.c)
 tercet_guest(bookkeeper bookkeeper.c)
 tercet_guest(cashier cashier.c)
 tercet_guest(juggler juggler.c)
-add_dependencies(replica_test juggler_wasm)
+tercet_guest(crammer crammer.c)
+add_dependencies(replica_test crammer_wasm juggler_wasm)
 tercet_guest(planner planner.c)
 tercet_guest(server server.c)
 tercet_guest(storekeeper storekeeper.c)

@@ -1,7 +1,8 @@
 // POST /pay charges a card by a call, and then books it with the bank's answer. GET /pay makes a
 // call that only reads. /batch charges until a call is refused. /note stores a record with no call,
 // and /purge deletes up to 1,000. From /hoard on, a timer stores all that it can, and from /spool
-// on it writes all that it can to a file.
+// on it writes all that it can to a file. The bank's answer "taken" deletes the last record, and
+// "bulky" is booked with 60 kB. With $SLEEP it books only once no event has come for 10 ms.
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -20,8 +21,8 @@ static int book(size_t extra) {
   return tercet_commit() == 0 ? 200 : 507;
 }
 
-static int purge(void) {
-  for (int count = 0; count < 1000 && records > 0; ++count) {
+static int purge(int most) {
+  for (int count = 0; count < most && records > 0; ++count) {
     const uint32_t key = records-- * 2654435761u;
     tercet_delete(tercet_text_of((const char*)&key, sizeof key));
   }
@@ -47,13 +48,26 @@ static void answer(uint64_t request, int status) {
   tercet_reply(request, status, TERCET_TEXT(""), TERCET_TEXT(""));
 }
 
+static struct {
+  uint64_t request;
+  size_t size;
+} asleep[100];
+static size_t sleepers;
+
 int main(void) {
   void (*timer)(void) = getenv("HOARD") ? hoard : NULL;
   for (tercet_event event;;) {
-    if (!tercet_next(&event, timer ? 1000000 : TERCET_FOREVER)) {
+    if (!tercet_next(&event, timer ? 1000000 : sleepers ? 10000000 : TERCET_FOREVER)) {
+      for (; sleepers > 0; --sleepers)
+        answer(asleep[sleepers - 1].request, book(asleep[sleepers - 1].size));
       if (timer) timer();
+    } else if (event.kind == TERCET_CALL_RESULT && getenv("SLEEP")) {
+      asleep[sleepers].request = asker[event.id % kMostCalls];
+      asleep[sleepers++].size = event.body.size;
     } else if (event.kind == TERCET_CALL_RESULT) {
-      const int status = book(event.body.size);
+      const int status = tercet_equals(event.body, "taken")
+                             ? purge(1)
+                             : book(tercet_equals(event.body, "bulky") ? 60000 : event.body.size);
       if (status != 200) write(STDOUT_FILENO, "unbooked\n", 9);
       answer(asker[event.id % kMostCalls], status);
     } else if (tercet_equals(event.target, "/pay")) {
@@ -67,7 +81,7 @@ int main(void) {
       timer = tercet_equals(event.target, "/hoard") ? hoard : spool;
       answer(event.id, 200);
     } else {
-      answer(event.id, tercet_equals(event.target, "/purge") ? purge() : book(0));
+      answer(event.id, tercet_equals(event.target, "/purge") ? purge(1000) : book(0));
     }
   }
 }

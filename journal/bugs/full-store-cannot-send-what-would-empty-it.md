@@ -1,0 +1,13 @@
+# A full store refused the calls that would have emptied it
+
+Script: `full-store-cannot-send-what-would-empty-it` (K54). Found by a model's outside check.
+
+**How it showed.** A guest that deletes each record once a partner has taken it could send none of its 81.
+
+**Cause.** Every POST was refused within the margin, whatever its booking would do.
+
+**Mend.** Ordinary commits leave a few pages, on which one call at a time may leave while bookings add nothing: see [the last room](../the-last-room.md).
+
+**Test.** `LastRoom.*` in `last_room_test.cpp`.
+
+**Cost.** Ordinary commits have up to 512 KiB less of the quota. It needs settings of format 5.

@@ -1,0 +1,202 @@
+// A store with no room left loses no booking, and stops no work that would empty it.
+#include <set>
+
+#include "common/base/codec.h"
+#include "common/model/data_fill.h"
+#include "platform/os/address.h"
+#include "unit/guest/replica/juggler.h"
+#include "unit/guest/replica/notifier.h"
+
+namespace tercet::replica {
+namespace {
+
+GuestSpec spec_with_quota(uint32_t data_mib, std::vector<std::string> env = {}) {
+  GuestSpec spec = usual_spec();
+  spec.env = std::move(env);
+  spec.format = Format::kFifth;
+  spec.data_mib = data_mib;
+  return spec;
+}
+
+// Forty charges are open, and their bookings will take more than the whole quota.
+class OutgrownReserve : public testing::Test {
+ protected:
+  static constexpr uint64_t kEarly = 20, kLate = 40;
+
+  explicit OutgrownReserve(std::vector<std::string> env = {})
+      : shop("bookkeeper", spec_with_quota(2, std::move(env))) {
+    for (uint64_t call = 1; call <= kEarly + kLate; ++call) {
+      payments.push_back(shop.send({"/pay"}));
+      if (call <= kEarly) shop.deliver(CallResult{call, {200}});
+      if (call == kEarly) shop.run_for(1s);
+    }
+    shop.run_for(1s);
+    EXPECT_EQ(shop.outputs_of(OutputKind::kCall).size(), kEarly + kLate);
+  }
+  void answer_all(const Response& response) {
+    for (uint64_t call = kEarly + 1; call <= kEarly + kLate; ++call)
+      shop.deliver(CallResult{call, response});
+    shop.run_for(1s);
+  }
+  static void raise_quota(Driver& guest, std::vector<std::string> env = {}) {
+    guest.set_terms({.keeps_running = true});
+    EXPECT_EQ(guest.upgrade(spec_with_quota(8, std::move(env))), "");
+    guest.run_for(1s);
+  }
+  void expect_all_booked() {
+    for (const InputId payment : payments) EXPECT_EQ(shop.reply_to(payment).value().status, 200);
+  }
+
+  const Bytes receipt = Bytes(60'000, 'r');
+  Driver shop;
+  std::vector<InputId> payments;
+};
+
+TEST_F(OutgrownReserve, LargeReceiptsWaitForALargerQuota) {
+  answer_all({200, "", receipt});
+  EXPECT_THAT(shop.log(), testing::HasSubstr("--data-mib"));
+  shop.restore();
+  EXPECT_THAT(shop.replica().open_outputs(),
+              Each(testing::Field(&Output::kind, testing::Ne(OutputKind::kCall))));
+  raise_quota(shop);
+  expect_all_booked();
+}
+
+TEST_F(OutgrownReserve, SoDoSmallResultsWithLargeBookings) {
+  answer_all({200, "", "bulky"});
+  raise_quota(shop);
+  expect_all_booked();
+}
+
+TEST_F(OutgrownReserve, RequestsCanMakeTheRoomAndASecondResultOvertakesNone) {
+  answer_all({200, "", receipt});
+  answer_all({200, "", "taken"});
+  EXPECT_FALSE(shop.reply_to(payments.back()));
+  EXPECT_EQ(shop.ask({"/pay"}).status, 503);
+  EXPECT_EQ(shop.ask({"/purge"}).status, 200);
+  shop.run_for(1s);
+  expect_all_booked();
+}
+
+TEST_F(OutgrownReserve, ABackupHasTheResultsThatWait) {
+  answer_all({200, "", receipt});
+  Driver copy("bookkeeper", continued(spec_with_quota(2)), shop.back_up());
+  raise_quota(copy);
+  const auto fill = decode<GuestFill>(copy.outputs_of(OutputKind::kFill).back().payload);
+  EXPECT_GE(fill->data.used_percent, 100 * kLate * receipt.size() / (8 << 20));
+}
+
+class OutgrownReserveOfSleepers : public OutgrownReserve {
+ protected:
+  OutgrownReserveOfSleepers() : OutgrownReserve({"SLEEP=1"}) {}
+};
+
+TEST_F(OutgrownReserveOfSleepers, LetsInNoMoreResultsThanCanBeBooked) {
+  answer_all({200, "", receipt});
+  raise_quota(shop, {"SLEEP=1"});
+  expect_all_booked();
+}
+
+TEST(LastRoom, LetsOutOneCallAtATimeWhoseBookingDeletes) {
+  Driver sender("bookkeeper", spec_with_quota(2));
+  while (sender.ask({"/note"}).status == 200) continue;
+  for (uint64_t call = 1; call <= 1000; ++call) {
+    const InputId request = sender.send({"/pay"});
+    sender.deliver(CallResult{call, {200, "", "taken"}});
+    sender.run_for(10ms);
+    ASSERT_EQ(sender.reply_to(request).value().status, 200);
+  }
+}
+
+TEST(LastRoom, IsNotSpentOnAProgramWhoseBookingsOnlyAdd) {
+  Driver shop("bookkeeper", spec_with_quota(2));
+  while (shop.ask({"/note"}).status == 200) continue;
+  shop.ask({"/batch"});
+  EXPECT_EQ(shop.outputs_of(OutputKind::kCall).size(), 1);
+  shop.deliver(CallResult{1, {200, "", Bytes(3000, 'r')}});
+  EXPECT_EQ(shop.ask({"/pay"}).status, 503);
+  EXPECT_THAT(shop.log(), Not(testing::HasSubstr("unbooked")));
+}
+
+TEST(NoRoom, TimersThatFailBackOffAndLetALaterOnePurge) {
+  Driver shop("crammer", spec_with_quota(1));
+  const int64_t holds = shop.ask({"/holds"}).number();
+  shop.ask({"/cram"});
+  shop.run_for(4s);
+  shop.restore();
+  ASSERT_LE(shop.ask({"/failed"}).number(), 2 * holds);
+  shop.run_for(14s);
+  EXPECT_THAT(shop.ask({"/failed"}).number(),
+              testing::AllOf(testing::Gt(holds), testing::Le(5 * holds)));
+  shop.run_for(30s);
+  EXPECT_EQ(shop.ask({"/handled"}).number(), holds + 1);
+}
+
+TEST(NoRoom, ADeadMerchantKeepsNoWebhookFromAnother) {
+  Driver shop("crammer", spec_with_quota(1));
+  const InputId filled = shop.send({"/hooks"});
+  shop.ask({"/cram"});
+  const size_t each = shop.reply_to(filled).value().number() / 2;
+  std::set<Bytes> delivered;
+  size_t answered = 0;
+  for (; shop.now() < VirtualTime(40s); shop.run_for(100ms)) {
+    for (const auto calls = shop.outputs_of(OutputKind::kCall); answered < calls.size();
+         ++answered) {
+      const Request request = decode<Call>(calls[answered].payload.view()).value().request;
+      const bool is_up = request.target == "http://back/" && shop.now() > VirtualTime(5s);
+      if (is_up) delivered.emplace(request.body);
+      shop.deliver(CallResult{calls[answered].id, is_up ? Response{200} : Response{503}});
+    }
+  }
+  EXPECT_EQ(delivered.size(), each);
+  EXPECT_LT(answered, 14 * each);
+}
+
+TEST(OverdueTimers, FireInTheOrderOfTheirTimes) {
+  Driver shop("crammer", spec_with_quota(1));
+  shop.send({"/set", "renew -3000 close -1000"});
+  shop.send({"/set", "invoice -2000"});
+  shop.run_for(1s);
+  EXPECT_EQ(shop.log(), "renew invoice close ");
+}
+
+TEST(OverdueTimers, OneThatKeepsSettingItselfInThePastKeepsNoOtherWaiting) {
+  Driver shop("crammer", spec_with_quota(1));
+  shop.send({"/set", "again -1000 other 1"});
+  shop.run_for(5ms);
+  EXPECT_THAT(shop.log(), testing::HasSubstr("again other again"));
+}
+
+TEST(WebhookUrls, AreJudgedAtTheCommitAsAGatewayWould) {
+  GuestSpec spec = Notifier::spec();
+  spec.format = Format::kFifth;
+  Notifier shop(spec);
+  for (const Bytes& url : std::vector<Bytes>{
+           "https://https://merchant/", "http:///x", "http://merchant:70000/", "http://merchant:/",
+           "http://[nonsense]/", "http://a%20b/", "https://Merchant?a=b@c", "http://[::1]:8080/x#y",
+           "http://[::1]", "http://a_b.:1#c@d", "http://" + Bytes(253, 'a'),
+           "http://" + Bytes(254, 'a')}) {
+    EXPECT_EQ(shop.ask({"/send", url}).status,
+              net::parse_origin(net::split_url(url).origin) ? 200 : 400)
+        << url;
+  }
+}
+
+TEST(WebhookUrls, SendTheirCredentialsInAHeaderAndNotToTheLog) {
+  GuestSpec spec = Notifier::spec();
+  spec.format = Format::kFifth;
+  Notifier shop(spec);
+  EXPECT_EQ(shop.ask({"/send", "https://ann:secret%40@merchant/a@b"}).status, 200);
+  shop.run_for(10ms);
+  const Output call = shop.new_calls().at(0);
+  EXPECT_EQ(Notifier::request_of(call).target, "https://merchant/a@b");
+  EXPECT_THAT(Bytes(Notifier::request_of(call).headers),
+              testing::HasSubstr("Authorization: Basic YW5uOnNlY3JldEA=\r\n"));
+  shop.answer(call, 401);
+  shop.run_for(10ms);
+  EXPECT_THAT(shop.log(),
+              testing::AllOf(testing::HasSubstr("merchant"), Not(testing::HasSubstr("secret"))));
+}
+
+}  // namespace
+}  // namespace tercet::replica
