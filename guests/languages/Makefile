@@ -9,6 +9,7 @@ GUESTS += ledger-sqlite
 GUESTS += ledger-hono ledger-js javascript conformance hoarder notifier notifier-rust starting stripe teller
 GUESTS += crypto-c crypto-go crypto-js crypto-rust tokens-go tokens-js
 GUESTS += json-go json-js scans-go scans-js scans-rust
+GUESTS += books-c books-go books-js books-rust gatherer
 GUESTS += acquirer-go acquirer-ts fraud-rust
 
 .PHONY: all always
@@ -25,7 +26,7 @@ GO_BUILD = overlay=$(GO_OVERLAY) && GOOS=wasip1 GOARCH=wasm $(GO) build -buildvc
 $(OUT)/stock-go.wasm: GO_OVERLAY =
 $(OUT)/tokens-go.wasm: always | $(OUT)
 	cd $(ROOT)/benchmarks/crypto/go && $(GO_BUILD) -o $@ .
-$(OUT)/crypto-go.wasm $(OUT)/json-go.wasm $(OUT)/scans-go.wasm: $(OUT)/%-go.wasm: always | $(OUT)
+$(OUT)/books-go.wasm $(OUT)/crypto-go.wasm $(OUT)/json-go.wasm $(OUT)/scans-go.wasm: $(OUT)/%-go.wasm: always | $(OUT)
 	cd $(TESTS)/$*/go && $(GO_BUILD) -o $@ .
 $(OUT)/%-go.wasm: always | $(OUT)
 	cd $*-go && $(GO_BUILD) -o $@ .
@@ -51,7 +52,7 @@ $(OUT)/checker-rust.wasm $(OUT)/sdk-rust.wasm $(OUT)/stock-rust.wasm: $(OUT)/%-r
 $(OUT)/crypto-rust.wasm: $(TESTS)/crypto/signer.rs $(OUT)/libtercet.rlib
 	$(RUSTC) --extern tercet=$(OUT)/libtercet.rlib $< -o $@
 
-$(OUT)/scans-rust.wasm: $(TESTS)/scans/guest.rs $(OUT)/libtercet.rlib
+$(OUT)/books-rust.wasm $(OUT)/scans-rust.wasm: $(OUT)/%-rust.wasm: $(TESTS)/%/guest.rs $(OUT)/libtercet.rlib
 	$(RUSTC) --extern tercet=$(OUT)/libtercet.rlib $< -o $@
 $(OUT)/notifier-rust.wasm: $(TESTS)/servers/notifier.rs $(OUT)/libtercet.rlib
 	$(RUSTC) --extern tercet=$(OUT)/libtercet.rlib $< -o $@
@@ -72,6 +73,10 @@ $(OUT)/sqlite3.o: $(OUT)/sqlite3.c
 $(OUT)/ledger-sqlite.wasm: $(wildcard ledger-sqlite/*) ../common/json_reader.c $(OUT)/sqlite3.o
 	$(CLANG) -Wall -Wextra -Werror -funsigned-char -isystem $(OUT) -I.. -I$(ROOT)/sdk \
 	  $(filter-out %.h,$^) -Wl,--stack-first,-z,stack-size=1048576,--strip-debug -o $@
+$(OUT)/books-c.wasm: $(TESTS)/books/guest.c $(wildcard $(ROOT)/sdk/*.h) | $(OUT)
+	$(CLANG) -Wall -Wextra -Werror -I$(ROOT)/sdk $< -o $@
+$(OUT)/gatherer.wasm: $(TESTS)/books/gatherer.c $(wildcard $(ROOT)/sdk/*.h) | $(OUT)
+	$(CLANG) -Wall -Wextra -Werror -I$(ROOT)/sdk $< -o $@
 $(OUT)/crypto-c.wasm: $(TESTS)/crypto/signer.c $(wildcard $(ROOT)/sdk/*.h) | $(OUT)
 	$(CLANG) -Wall -Wextra -Werror -I$(ROOT)/sdk $< -o $@
 
@@ -93,7 +98,7 @@ $(OUT)/acquirer-ts.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) ../acquirer-ts/index.ts $@
 $(OUT)/tokens-js.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) $(ROOT)/benchmarks/crypto/acquirer.mjs $@
-$(OUT)/crypto-js.wasm $(OUT)/json-js.wasm $(OUT)/scans-js.wasm: $(OUT)/%-js.wasm: $(OUT)/ledger-hono.wasm
+$(OUT)/books-js.wasm $(OUT)/crypto-js.wasm $(OUT)/json-js.wasm $(OUT)/scans-js.wasm: $(OUT)/%-js.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) $(TESTS)/$*/guest.js $@
 
 # For test_javascript.py alone: the tests of QuickJS of March 2021, which are no part of the project either.

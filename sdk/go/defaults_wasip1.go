@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	_ "time/tzdata" // A guest has no files of time zones for time.LoadLocation to read.
 )
 
 var errNoSockets = errors.New("tercet: a guest opens no connections: use http.DefaultTransport or tercet.Transport")

@@ -4,6 +4,7 @@ package tercet
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 )
 
@@ -19,18 +20,22 @@ func onTimer(handle func(*Tx, Timer) error) {
 }
 
 func takeTimer(_ []byte, _ string, buffer []byte) int32 {
+	first, firstDue := "", int64(math.MaxInt64)
 	for name, value := range timers {
-		if int64(binary.LittleEndian.Uint64([]byte(value[:8]))) > time.Now().UnixNano() {
-			continue
+		if due := int64(binary.LittleEndian.Uint64([]byte(value[:8]))); due < firstDue || due == firstDue && name < first {
+			first, firstDue = name, due
 		}
-		taken := string(binary.LittleEndian.AppendUint32(nil, uint32(len(name)))) + name + value[8:]
-		if len(taken) <= len(buffer) {
-			retry := uint64(time.Now().Add(time.Second).UnixNano())
-			timers[name] = string(binary.LittleEndian.AppendUint64(nil, retry)) + value[8:]
-		}
-		return give(taken, true, buffer)
 	}
-	return noKey
+	if firstDue > time.Now().UnixNano() {
+		return noKey
+	}
+	payload := timers[first][8:]
+	taken := string(binary.LittleEndian.AppendUint32(nil, uint32(len(first)))) + first + payload
+	if len(taken) <= len(buffer) {
+		retry := uint64(time.Now().Add(time.Second).UnixNano())
+		timers[first] = string(binary.LittleEndian.AppendUint64(nil, retry)) + payload
+	}
+	return give(taken, true, buffer)
 }
 
 func failedWebhook([]byte, string, []byte) int32 { return noKey }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"time"
+	"unicode/utf8"
 )
 
 const (
@@ -64,7 +65,7 @@ func (transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if method == "" {
 		method = http.MethodGet
 	}
-	url := request.URL.Scheme + "://" + request.URL.Host + request.URL.RequestURI()
+	url := request.URL.Scheme + "://" + request.URL.Host + escapedBeyondASCII(request.URL.RequestURI())
 	result, err := call(limit.Done(), method, url, linesOfCall(request.Header), body, int64(timeout))
 	if err != nil {
 		return nil, err
@@ -97,6 +98,19 @@ func (transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		request = limit.passOn(request)
 	}
 	return responseOf(ended, request)
+}
+
+// net/url leaves a query's bytes as they are, and the host takes only ASCII.
+func escapedBeyondASCII(target string) string {
+	escaped := make([]byte, 0, len(target))
+	for _, each := range []byte(target) {
+		if each < utf8.RuneSelf {
+			escaped = append(escaped, each)
+		} else {
+			escaped = fmt.Appendf(escaped, "%%%02X", each)
+		}
+	}
+	return string(escaped)
 }
 
 // One byte too many is enough for the host to refuse it.

@@ -36,6 +36,12 @@ class OddlyEncodingHandler(Outside.Handler):
         self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Encoding: utf-8\r\nContent-Length: 8\r\n\r\napproved")
 
 
+class RedirectingHandler(Outside.Handler):
+    def do_GET(self):
+        head = "302 Found\r\nLocation: /reçus?n=€" if self.path == "/" else "402 Payment Required"
+        self.wfile.write(f"HTTP/1.1 {head}\r\nContent-Length: {len(self.path)}\r\n\r\n{self.path}".encode())
+
+
 def locales_in_node(expression):
     program = f'import {{ callIntl, EVERYDAY }} from "./locales.js"; console.log(JSON.stringify({expression}));'
     return json.loads(subprocess.check_output(["node", "--input-type=module", "-e", program], cwd=SOURCES,
@@ -245,6 +251,22 @@ class JavaScript(ClusterTest):
         for headers in ({}, {"Accept-Encoding": "gzip"}):
             program = f'return (await fetch("{self.outside.origin}", {{ headers: {json.dumps(headers)} }})).text();'
             self.assertEqual(self.await_reply("POST", "/evaluate", program).json, "approved")
+
+    def test_a_redirect_to_unescaped_text_is_followed(self):
+        self.outside.RequestHandlerClass = RedirectingHandler
+        program = f'const answer = await fetch("{self.outside.origin}"); return [await answer.text(), answer.statusText];'
+        self.assertEqual(self.await_reply("POST", "/evaluate", program).json, ["/re%C3%A7us?n=%E2%82%AC", "Payment Required"])
+
+    def test_a_request_by_host_name_has_the_url_that_its_client_used(self):
+        url = self.cluster.report("deploy", "shop", BUILD / "languages/javascript.wasm", "--host-name=shop.example")["url"]
+        self.addCleanup(self.cluster.run, "stop", "shop", "--yes")
+        gateway = re.match(r"\w+://[^/]+", url)[0]
+        forged = {"Forwarded": 'by=_tercet;proto=https;host="other.example"'}
+        for path, headers, origin in [("", {"Host": "Shop.Example:8080"}, "http://shop.example:8080"),
+                                      ("", {"Host": "shop.example:443", "X-Forwarded-Proto": "https"}, "https://shop.example"),
+                                      ("", {"Host": "shop.example:1@other.example"} | forged, "http://shop.example"),
+                                      ("/g/shop", forged, "http://shop")]:
+            self.assertEqual(request("GET", f"{gateway}{path}/address", None, headers).body.decode(), f"{origin}/address")
 
     def test_jose_signs_and_verifies_with_hs256(self):
         secret = os.urandom(32)

@@ -85,13 +85,20 @@ static JSValue list_folder(JSContext* js, const char* path) {
   return names;
 }
 
-// describeFile(path): {size, isFolder}.
+static JSValue new_milliseconds(JSContext* js, struct timespec time) {
+  return JS_NewFloat64(js, (double)time.tv_sec * 1e3 + (double)time.tv_nsec / 1e6);
+}
+
+// describeFile(path): {size, isFolder, atimeMs, mtimeMs, ctimeMs}.
 static JSValue describe_file(JSContext* js, const char* path) {
   struct stat status;
   if (stat(path, &status) != 0) return throw_errno(js, path);
   const JSValue description = JS_NewObject(js);
   JS_SetPropertyStr(js, description, "size", JS_NewInt64(js, status.st_size));
   JS_SetPropertyStr(js, description, "isFolder", JS_NewBool(js, S_ISDIR(status.st_mode)));
+  JS_SetPropertyStr(js, description, "atimeMs", new_milliseconds(js, status.st_atim));
+  JS_SetPropertyStr(js, description, "mtimeMs", new_milliseconds(js, status.st_mtim));
+  JS_SetPropertyStr(js, description, "ctimeMs", new_milliseconds(js, status.st_ctim));
   return description;
 }
 

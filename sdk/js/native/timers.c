@@ -30,7 +30,7 @@ NATIVE(take_timer) {
   tercet_timer timer;
   if (!tercet_take_timer(&timer)) return JS_UNDEFINED;
   const JSValue taken = JS_NewObject(js);
-  JS_SetPropertyStr(js, taken, "name", new_string(js, timer.name));
+  JS_SetPropertyStr(js, taken, "name", new_string_or_buffer(js, timer.name));
   JS_SetPropertyStr(js, taken, "payload", new_string_or_buffer(js, timer.payload));
   return taken;
 }

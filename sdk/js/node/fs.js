@@ -26,9 +26,17 @@ export function appendFileSync(path, data, options) {
   writeFileSync(path, data, { ...(typeof options === "string" ? { encoding: options } : options), flag: options?.flag ?? "a" });
 }
 
+const dateOf = (milliseconds) => new Date(Math.round(milliseconds));
+
+function refuseBirth() {
+  throw new RangeError("A file's time of birth is not kept");
+}
+
 export function statSync(path) {
-  const { size, isFolder } = native.describeFile(path);
-  return { size, isFile: () => !isFolder, isDirectory: () => isFolder };
+  const { isFolder, ...numbers } = native.describeFile(path);
+  const dates = { atime: dateOf(numbers.atimeMs), mtime: dateOf(numbers.mtimeMs), ctime: dateOf(numbers.ctimeMs) };
+  const stats = { ...numbers, ...dates, isFile: () => !isFolder, isDirectory: () => isFolder };
+  return Object.defineProperties(stats, { birthtime: { get: refuseBirth }, birthtimeMs: { get: refuseBirth } });
 }
 
 export function existsSync(path) {

@@ -21,8 +21,12 @@ export class Event {
     this.cancelable = Boolean(options?.cancelable);
     this.composed = Boolean(options?.composed);
     this.target = this.currentTarget = null;
-    this.defaultPrevented = this.cancelBubble = this.isTrusted = false;
+    this.defaultPrevented = this.cancelBubble = false;
     this.timeStamp = native.now();
+  }
+
+  static {
+    Object.defineProperty(this.prototype, "isTrusted", { get: () => false, enumerable: true, configurable: false });
   }
 
   get eventPhase() {

@@ -3,6 +3,7 @@ import { dueTimeOf, hasTimedOut, timeOutIfDue } from "./events.js";
 import { streamLibrary } from "./libraries.js";
 import { allowsBody, linesIn, REDIRECTS, Request, responseOf, takeContent } from "./messages.js";
 import { internal, native, refusal, unnoted } from "./native.js";
+import { STATUS_TEXTS } from "./status_texts.js";
 import { checkNoTransaction } from "./store.js";
 import { URL } from "./url.js";
 
@@ -40,11 +41,13 @@ function call({ method, url, lines, content }, signal, due) {
 }
 
 const withoutFragment = (url) => url.split("#")[0];
+// A header's value has a character for each byte.
+const asUtf8 = (value) => native.decode(Uint8Array.from(value, (byte) => byte.charCodeAt(0)).buffer);
 
 function follow({ method, url, lines, content }, status, location) {
-  const target = new URL(location, url);
+  const target = new URL(asUtf8(location), url);
   const dropped = [];
-  if (target.origin !== new URL(url).origin) dropped.push("authorization", "cookie");
+  if (target.origin !== new URL(url).origin) dropped.push("authorization", "proxy-authorization", "cookie");
   if (status === 303 ? method !== "HEAD" : status <= 302 && method === "POST") {
     [method, content] = ["GET", null];
     dropped.push("content-encoding", "content-language", "content-location", "content-type");
@@ -94,7 +97,7 @@ async function send(input, init) {
     const location = REDIRECTS.includes(status) ? native.headerValue(lines, "location") : null;
     if (location === null || request.redirect === "manual") {
       const content = allowsBody(status) && next.method !== "HEAD" ? unlessEncoded(lines, body) : null;
-      return responseOf({ headers: lines, content, status, url: next.url, redirected: redirects > 0 });
+      return responseOf({ headers: lines, content, status, statusText: STATUS_TEXTS[status], url: next.url, redirected: redirects > 0 });
     }
     if (request.redirect === "error") break;
     next = follow(next, status, location);

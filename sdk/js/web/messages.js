@@ -193,6 +193,7 @@ export class Request {
     }
     const lines = headers === undefined && input instanceof Request ? linesIn(input) : linesOf(headers);
     const record = recordOf(lines, body);
+    if (body && isStream(record.content) && options.duplex === undefined) throw new TypeError('A stream as a request\'s body needs duplex: "half"');
     if (record.content === null && input instanceof Request) {
       record.content = unused(base.content);
       if (isStream(base.content)) record.content = (base.spent = base.content).pipeThrough(new (streamLibrary().TransformStream)());

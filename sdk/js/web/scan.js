@@ -9,18 +9,19 @@ const SLICE_KEYS = 2000;
 const SLICE_WRITES = 100;
 const SLICE_BYTES = 256 << 10;
 
+const justAfter = (/** @type {string | Uint8Array} */ key) => (typeof key === "string" ? `${key}\0` : Uint8Array.of(...key, 0));
+
 /** @type {typeof import("../tercet.js").scan} */
 export async function scan(prefix, from, visit) {
   refuseAsync(visit);
   for (;;) {
     const until = native.now() + SLICE_MS;
     const next = transact((/** @type {import("../tercet.js").Transaction} */ transaction) => {
-      let isOver = false;
       let keys = 0;
       for (const key of transaction.keys(prefix, from)) {
-        if (isOver) return key;
+        const visited = typeof key === "string" ? key : key.slice(); // The visitor may change its bytes.
         if (crashIfPromise(visit(transaction, key)) === false) break;
-        isOver = ++keys >= SLICE_KEYS || native.storeHasWritten(SLICE_WRITES, SLICE_BYTES) || native.now() >= until;
+        if (++keys >= SLICE_KEYS || native.storeHasWritten(SLICE_WRITES, SLICE_BYTES) || native.now() >= until) return justAfter(visited);
       }
       return undefined;
     });

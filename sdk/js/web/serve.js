@@ -4,12 +4,12 @@ import { env } from "./globals.js";
 import { reportError } from "./console.js";
 import { onCallResult } from "./fetch.js";
 import { linesIn, requestOf, Response, takeContent } from "./messages.js";
-import { BAD_HEADERS, internal, native, refusal } from "./native.js";
+import { BAD_HEADERS, internal, native, refusal, unnoted } from "./native.js";
 import { refuseAsync, runDueTimer } from "./store.js";
 import { onTimer, setTimeout } from "./timers.js";
 import { URL } from "./url.js";
 
-const origin = `http://${native.guestName}`;
+const ownOrigin = `http://${native.guestName}`;
 
 let awaitedPromises = 0;
 
@@ -55,13 +55,20 @@ function respond(id, response) {
   }
 }
 
+// Only a gateway can add this, and it does for a request that came by the guest's host name.
+function originOf(headers) {
+  const forwarded = native.headerValue(headers, "forwarded");
+  const found = forwarded && unnoted(/by=_tercet;proto=(https?);host="([^"]+)"$/).exec(forwarded);
+  return found ? `${found[1]}://${found[2]}` : ownOrigin;
+}
+
 // A router goes by the text, and a handler may parse it. So both must see the same path.
-const urlOf = (target) => (native.isNormalTarget(target) ? origin + target : new URL(origin + target).href);
+const urlOf = (origin, target) => (native.isNormalTarget(target) ? origin + target : new URL(origin + target).href);
 
 function onRequest(id, method, target, headers, body) {
   const content = body.byteLength === 0 || method === "GET" || method === "HEAD" ? null : body;
   try {
-    const result = handler.fetch(requestOf({ headers, content, method, url: urlOf(target) }), env, context);
+    const result = handler.fetch(requestOf({ headers, content, method, url: urlOf(originOf(headers), target) }), env, context);
     if (typeof result?.then !== "function") return respond(id, result);
     result.then((response) => respond(id, response), (error) => fail(id, error));
   } catch (error) {

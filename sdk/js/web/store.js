@@ -84,7 +84,7 @@ native.storeSetUp(Transaction.prototype, Object.create(Iterator.prototype), chec
 export function runDueTimer(handle) {
   transact((transaction) => {
     const timer = native.takeTimer();
-    return timer && handle(transaction, { name: timer.name, payload: stringOrBytes(timer.payload) });
+    return timer && handle(transaction, { name: stringOrBytes(timer.name), payload: stringOrBytes(timer.payload) });
   });
 }
 

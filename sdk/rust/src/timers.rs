@@ -127,8 +127,14 @@ impl Transaction {
         })?;
         let (size, rest) = taken.split_at(4);
         let (name, payload) = rest.split_at(u32::from_le_bytes(size.try_into().ok()?) as usize);
-        self.write(host::TIMER, name, &[], DELETION);
-        Some(Timer { name: String::from_utf8_lossy(name).into(), payload: payload.to_vec() })
+        // A program in another language has set it. Under another name its work would be lost.
+        let text = std::str::from_utf8(name);
+        if text.is_err() {
+            eprintln!("tercet: the timer {} is left waiting, as its name is not UTF-8", name.escape_ascii());
+        }
+        let name = text.ok()?;
+        self.cancel_timer(name);
+        Some(Timer { name: name.into(), payload: payload.to_vec() })
     }
 }
 

@@ -12,6 +12,7 @@
 #include "common/model/caller_identity.h"
 #include "common/model/format3_checked_key.h"
 #include "common/model/token_mark.h"
+#include "gateway/front/client_origin.h"
 #include "gateway/front/file_ticket.h"
 #include "gateway/front/idempotency_key.h"
 #include "gateway/front/sibling_calls.h"
@@ -103,12 +104,15 @@ struct Route {
   ByteView rest;                     // Of the target, after the guest's name.
   uint64_t token = 0;
   bool is_for_files = false;
+  bool is_by_host = false;
 };
 
 // Only those who may call a guest can use up its share of the gateway.
 Route route_and_join(const Directory& directory, const Request& request,
                      const http::Responder& responder) {
-  Route route{.location = directory.locate_by_host(request.headers), .rest = request.target};
+  Route route{.location = directory.locate_by_host(request.headers),
+              .rest = request.target,
+              .is_by_host = true};
   if (std::holds_alternative<Directory::Unknown>(route.location) &&
       request.target.starts_with(kPrefix)) {
     const ByteView path = request.target.substr(kPrefix.size());
@@ -160,7 +164,7 @@ const GuestSpec* Front::identify(const Request& head, const http::Responder& res
 }
 
 void Front::handle(const Request& request, http::Responder responder) {
-  auto [location, guest, rest, token, is_for_files] =
+  auto [location, guest, rest, token, is_for_files, is_by_host] =
       route_and_join(directory_, request, responder);
   if (is_for_files && std::holds_alternative<Directory::Here>(location)) [[unlikely]] {
     if (guest) return submit_file_order(*guest, request, std::move(responder));
@@ -169,9 +173,10 @@ void Front::handle(const Request& request, http::Responder responder) {
   }
   if (guest) {
     if (!rest.starts_with('/')) rest = target_.assign("/").append(rest);
+    const ByteView headers = with_client_origin(
+        request.headers, is_by_host ? ByteView(guest->host_name) : "", is_secure_, forwarded_);
     return submit(std::get<Directory::Here>(location),
-                  {request.method, rest, request.headers, request.body}, token,
-                  std::move(responder));
+                  {request.method, rest, headers, request.body}, token, std::move(responder));
   }
   if (request.target == kHealth && std::holds_alternative<Directory::Unknown>(location)) {
     return answer(responder, [healthy = directory_.is_healthy()](const http::Responder& client) {

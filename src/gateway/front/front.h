@@ -55,8 +55,11 @@ class Front {
   using Submit = std::function<void(GuestId, const ClientInput&, gateway::Await, Caller, Arrival)>;
 
   // `hold` is for the front's own answers. If it is null, they leave at once.
-  Front(const Directory& directory, Submit submit, net::Hold hold = nullptr)
-      : directory_(directory), submit_(std::move(submit)), hold_(std::move(hold)) {}
+  Front(const Directory& directory, Submit submit, net::Hold hold = nullptr, bool is_secure = false)
+      : directory_(directory),
+        submit_(std::move(submit)),
+        hold_(std::move(hold)),
+        is_secure_(is_secure) {}
 
   // An http::Server::Handler. Whatever is for no guest, and is not /health, gets 404.
   void handle(const Request& request, http::Responder responder);
@@ -77,12 +80,14 @@ class Front {
   const Directory& directory_;
   Submit submit_;
   net::Hold hold_;
+  bool is_secure_;  // Its clients speak TLS.
   // Scratch space, to spare each request some allocations.
   Bytes key_;
   Bytes caller_;
   Bytes print_;
   Bytes target_;
   Bytes headers_;
+  Bytes forwarded_;
 };
 
 }  // namespace tercet::front

@@ -26,7 +26,8 @@ ClientThread::ClientThread(Dependencies surroundings)
                {std::move(surroundings.wake_core),
                 std::bind_front(&net::Poller::pressed_for, &surroundings.core_poller),
                 std::bind_front(&net::Poller::set_resting, &loop_.poller())}),
-      front_(routes_, std::bind_front(&ClientThread::submit, this), departures_.hold()),
+      front_(routes_, std::bind_front(&ClientThread::submit, this), departures_.hold(),
+             surroundings.tls != nullptr),
       load_timer_(loop_.make_punctual_timer([this] { measure_load(); })) {
   loop_.poller().keep_bulk_apart();
   loop_.poller().except_from_rests(std::bind_front(&RequestBatcher::excepts, &batcher_));

@@ -129,12 +129,16 @@ const paths = {
     }
   },
 
+  address: (request) => new Response(request.url),
+
   async files() {
     fs.mkdirSync("/data/a/b", { recursive: true });
     fs.writeFileSync("/data/a/b/draft", "é");
     fs.appendFileSync("/data/a/b/draft", new Uint8Array([33]));
     fs.renameSync("/data/a/b/draft", "/data/a/note");
     const seen = [await readFile("/data/a/note", "utf8"), fs.statSync("/data/a/note").size, fs.readdirSync("/data/a")];
+    const { mtime, mtimeMs } = fs.statSync("/data/a/note");
+    if (!(Math.abs(Date.now() - mtimeMs) < 60_000 && Math.abs(mtime - mtimeMs) <= 1)) throw new Error(`modified at ${mtime}`);
     const errors = [() => fs.readFileSync("/data/no"), () => fs.rmdirSync("/data/a"), () => fs.readFileSync("/data/a"),
       () => fs.writeFileSync("/data/a/large", new Uint8Array(3 << 20))].map(codeOf);
     fs.rmSync("/data/a", { recursive: true });
@@ -153,7 +157,7 @@ const paths = {
     return Response.json([...seen, await readFile("/data/upload", "utf8")]);
   },
 
-  stalledBody: (_, query) => fetch(query.get("url"), { method: "POST", body: new ReadableStream(), signal: AbortSignal.timeout(20) })
+  stalledBody: (_, query) => fetch(query.get("url"), { method: "POST", body: new ReadableStream(), duplex: "half", signal: AbortSignal.timeout(20) })
     .catch((error) => Response.json(error.name)),
 
   // Pages that are at hand, from a source that closes before its failure is known.

@@ -938,6 +938,13 @@ export const cases = {
     return seen;
   },
 
+  streamsAsBodies: () => each([undefined, "half"], (duplex) => new Request("http://a", { method: "POST", body: new ReadableStream(), duplex }).duplex),
+
+  trustOfEvents() {
+    const { get, ...rest } = Object.getOwnPropertyDescriptor(Event.prototype, "isTrusted") ?? {};
+    return [typeof get, rest, Object.hasOwn(new Event("a"), "isTrusted"), new Event("a").isTrusted];
+  },
+
   namesOfClosures() {
     const internal = () => {};
     function native() {}
