@@ -1152,6 +1152,7 @@ components:
         slowed: {type: boolean, description: "Its work has taken longer than its clock says, so its speed is cut for now."}
         awaits_review: {type: boolean, description: "It takes no request, and its calls are held."}
         secrets: {type: array, items: {$ref: "#/components/schemas/Secret"}}
+        left_out: {type: array, items: {type: string}, description: "In the answer to a restore, the settings that it left out as withdrawn since."}
 
     Guest:
       type: object
@@ -1172,6 +1173,7 @@ components:
         slowed: {type: boolean, description: "Its work has taken longer than its clock says, so its speed is cut for now."}
         awaits_review: {type: boolean, description: "It takes no request, and its calls are held."}
         secrets: {type: array, items: {$ref: "#/components/schemas/Secret"}}
+        left_out: {type: array, items: {type: string}, description: "In the answer to a restore, the settings that it left out as withdrawn since."}
         id: {type: integer}
         gateway: {type: string}
         displaced: {type: boolean, description: "Its tenant has a dedicated gateway, but it is on a shared one."}

@@ -39,7 +39,7 @@ class Withdrawn(GoingBack):
         cluster.run("upgrade", "shop", f"--secret=replaced={self.fresh}", "--unset-secret=removed",
                     f"--unset-client-cert={PARTNER}", f"--allow-call={self.kept.origin}", f"--allow-call={PARTNER}")
         cluster.run("token", "ann", "--out", cluster.folder / "fresh-ann.json")
-        cluster.run("token", "bob", "--revoke")
+        cluster.run("token", "bob", "--revoke", "--max-guests=1")
         cluster.run("revoke", "stolen", "--force")
         self.await_remembered("revoked/stolen")
         # A call leaves only once the archiver has synced.
@@ -66,10 +66,11 @@ class Withdrawn(GoingBack):
             "secrets and certificates": [secret["name"] for secret in cluster.guest(name)["secrets"]],
             "calls": (len(self.dropped.posts) - 1, len(self.kept.posts) - before),
             "tenants' tokens": [file for file in ("leaked-ann.json", "leaked-bob.json") if self.works(file)],
+            "quota": [quota["max_guests"] for quota in cluster.status()["quotas"] if quota["tenant"] == "bob"],
             "is revoked": b'"stolen"' in cluster.admin("c1", "GET", "/v1/revoked").body,
         }, {
             "callers' tokens": ["fresh"], "secret": b"fresh", "secrets and certificates": ["replaced"], "calls": (0, 1),
-            "tenants' tokens": [], "is revoked": True,
+            "tenants' tokens": [], "quota": [1], "is revoked": True,
         })
 
     def restore_the_file(self, name):
@@ -77,11 +78,13 @@ class Withdrawn(GoingBack):
         for flag in (f"--unset-client-cert={PARTNER}", f"--secret=replaced={self.fresh}", "--unset-secret=removed"):
             self.assertRefused(self.cluster.run("restore", name, self.backup, *flags, check=False), "since that backup")
             flags.append(flag)
-        self.cluster.run("restore", name, self.backup, *flags)
+        said = self.cluster.run("restore", name, self.backup, *flags).stderr
+        self.assertIn("former callers' token", said)
+        self.assertIn(self.dropped.origin, said)
         self.check(name)
 
     def test_an_earlier_moment_in_its_place(self):
-        self.cluster.run("restore", "shop", "--until", self.moment, "--replace")
+        self.assertIn(self.dropped.origin, self.cluster.run("restore", "shop", "--until", self.moment, "--replace").stderr)
         self.check()
 
     def test_an_earlier_moment_after_a_continuation_and_a_stop(self):
@@ -142,6 +145,19 @@ class Withdrawn(GoingBack):
         self.check()
         self.assertTrue(self.works("fresh-ann.json"))
         self.restore_the_file("copy")
+
+
+class Crowds(ClusterTest):
+    def test_later_withdrawals_push_no_token_out(self):
+        cluster = self.start(hosts=3)
+        cluster.deploy("shop", "payments", "--caller-token=leaked")
+        cluster.run("backup", "shop", backup := cluster.folder / "backup")
+        cluster.run("upgrade", "shop", "--caller-token=fresh")
+        for turn in range(5):
+            cluster.run("upgrade", "shop", *(f"--allow-call=http://a{turn}:{port}" for port in range(1, 301)))
+        cluster.run("stop", "shop", "--yes")
+        cluster.run("restore", "shop", backup)
+        self.assertProblem(cluster.insist("shop", "GET", "/total", headers={"Authorization": "Bearer leaked"}), 401)
 
 
 class Races(GoingBack):

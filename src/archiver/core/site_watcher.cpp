@@ -69,7 +69,7 @@ void SiteWatcher::follow(const std::vector<Store::Item>& changes) {
         context_.check_format(cluster_format_from(format->number));
     }
     has_changed |= item.key == keys::kSite || cluster::LastingRecords::covers(item.key) ||
-                   item.key.starts_with(keys::kQuotas) || item.key.starts_with(keys::kSpecs);
+                   item.key.starts_with(keys::kSpecs);
     if (!item.key.starts_with(keys::kSpecs)) continue;
     const std::string name = item.key.substr(keys::kSpecs.size());
     if (!item.value) {
@@ -120,8 +120,6 @@ void SiteWatcher::record_site() {
   for (const auto& [key, known] : lasting_.all()) {
     if (const auto value = lasting_.get(key).value) now.records.push_back({key, *value});
   }
-  for (const Store::Item& item : mirror_.under(keys::kQuotas))
-    now.records.push_back({item.key, item.value.value_or("")});
   const auto& sites = store_.catalog().sites();
   const auto before = sites.find(now.site);
   for (const auto& [name, guest] : guests_) {

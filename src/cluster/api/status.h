@@ -104,9 +104,10 @@ struct TenantGuestView {
       false;  // Its work has taken longer than its clock says, so its speed is cut for now.
   bool awaits_review = false;
   std::vector<SecretView> secrets;
+  std::vector<std::string> left_out;  // By the restore that this answers, as withdrawn since.
 
   TERCET_FIELDS(name, tenant, url, host_name, state, reason, timing, release, module, revision,
-                upgrading, slowed, awaits_review, secrets)
+                upgrading, slowed, awaits_review, secrets, left_out)
 };
 
 // Where placement has had to yield in keeping tenants apart. All are empty if it has not.
@@ -180,7 +181,7 @@ struct GuestView : TenantGuestView {
                 slip_budget, debt_s, one_host_bits, deadline_ms, rung, slowdown, suspended,
                 bits_owed, least_rung, leak_bound, divergences, last_diverged, rebuilds,
                 longest_pause_ms, latencies, counted_for_ms, yields, format, clock_format, crashes,
-                data_used_percent, store_full, archive, awaits_review, secrets)
+                data_used_percent, store_full, archive, awaits_review, secrets, left_out)
 };
 
 // A tenant has as many shares of slips as it has lately run guests at once.

@@ -12,7 +12,8 @@ constexpr size_t kMostWrittenBack = 24;  // Inside the store's limit on one tran
 
 bool LastingRecords::covers(const std::string& key) {
   return key.starts_with(keys::kRevoked) || key.starts_with(keys::kTenants) ||
-         key.starts_with(keys::kWithdrawn) || key.starts_with(keys::kStopped);
+         key.starts_with(keys::kWithdrawn) || key.starts_with(keys::kStopped) ||
+         key.starts_with(keys::kQuotas);
 }
 
 std::optional<RecordVersion> LastingRecords::version_of(const std::string& key, ByteView value) {
@@ -58,8 +59,10 @@ Store::Item LastingRecords::get(const std::string& key) const {
   Store::Item item = mirror_.get(key);
   const auto known = known_.find(key);
   if (known == known_.end() || item.value == known->second.value) return item;
-  if (!key.starts_with(keys::kTenants) || known->second.committed > mirror_.revision() ||
-      (item.value && version_of(key, *item.value)))
+  const bool is_token = key.starts_with(keys::kTenants);
+  const bool is_grant = is_token || key.starts_with(keys::kQuotas);
+  const bool grants_nothing = item.value ? is_grant && !version_of(key, *item.value) : is_token;
+  if (!grants_nothing || known->second.committed > mirror_.revision())
     item.value = known->second.value;
   return item;
 }

@@ -169,7 +169,7 @@ struct RecordVersion {
   TERCET_FIELDS(number, revision)
 };
 
-// Any record that has one.
+// Beside its own members, each such record has this one.
 struct VersionedRecord {
   RecordVersion version;
 
@@ -182,26 +182,23 @@ struct TenantRecord {
   std::string former_token_hash;  // It works too, while the tenant changes over.
   // So do these, if an overlap was begun again before it had ended. The newest comes first.
   std::vector<std::string> older_token_hashes;
-  RecordVersion version;
 
-  TERCET_FIELDS(token_hash, former_token_hash, older_token_hashes, version)
+  TERCET_FIELDS(token_hash, former_token_hash, older_token_hashes)
 };
 
 // See controller/state/withdrawals.h.
 struct WithdrawnRecord {
   std::vector<std::string> fingerprints;  // Oldest first.
   std::string caller_token_hash;          // The last that was in force.
-  RecordVersion version;
 
-  TERCET_FIELDS(fingerprints, caller_token_hash, version)
+  TERCET_FIELDS(fingerprints, caller_token_hash)
 };
 
 // See controller/state/recorded_stops.h.
 struct StoppedRecord {
   uint64_t forced_recoveries = 0;
-  RecordVersion version;
 
-  TERCET_FIELDS(forced_recoveries, version)
+  TERCET_FIELDS(forced_recoveries)
 };
 
 struct BookRecord {

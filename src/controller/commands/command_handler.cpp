@@ -174,7 +174,7 @@ void CommandHandler::set_token(const std::string& tenant, const TokenChange& cha
   std::vector<std::string> hashes =
       change.applied_to({before.token_hash, before.former_token_hash});
   hashes.resize(2);
-  TenantRecord after{hashes[0], hashes[1], {}, before.version};
+  TenantRecord after{hashes[0], hashes[1]};
   // The controller draws each token, so the last one may never have reached anybody, and the tenant
   // may still be using the one before.
   if (change.kind == TokenChange::Kind::kOverlap && !before.former_token_hash.empty()) {

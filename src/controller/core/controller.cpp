@@ -232,12 +232,21 @@ std::vector<std::string> Controller::revoked() const {
   return nodes;
 }
 
+Done<GuestStatus> Controller::telling_left_out(Done<GuestStatus> done) {
+  return [this, done = std::move(done)](Outcome<GuestStatus> guest) {
+    if (guest && leader_) guest->left_out = leader_->withdrawals().take_left_out(guest->spec);
+    done(std::move(guest));
+  };
+}
+
 void Controller::deploy(Deployment deployment, Done<GuestStatus> done) {
-  if (takes_command(done)) leader_->commands().deploy(std::move(deployment), std::move(done));
+  if (takes_command(done))
+    leader_->commands().deploy(std::move(deployment), telling_left_out(std::move(done)));
 }
 
 void Controller::restore_from_archive(ArchiveRestore order, Done<GuestStatus> done) {
-  if (takes_command(done)) leader_->archive_restorer().start(std::move(order), std::move(done));
+  if (takes_command(done))
+    leader_->archive_restorer().start(std::move(order), telling_left_out(std::move(done)));
 }
 
 void Controller::change_hold(const std::string& name, const HoldChange& change, Done<> done,

@@ -119,6 +119,7 @@ class Controller {
   Result<> join(const Advertise& advertise);
   void follow(const std::vector<Store::Item>& changes);
   void note_tokens(const std::string& tenant);
+  Done<GuestStatus> telling_left_out(Done<GuestStatus> done);
   void follow_format(const Store::Item& item);
   void tick();
   void run_periodic_work(RealTime now);

@@ -32,7 +32,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       transfers_(context.loop, state_, detector),
       gateways_(context, state_, health_, detector, repairs_),
       modules_(context, mirror, detector, chain_, state_, term),
-      quotas_(context, mirror, chain_, state_),
+      quotas_(context, mirror, chain_, state_, lasting_),
       names_(context, mirror, chain_),
       quarantine_(context, {mirror, chain_, state_, health_, names_, actions_}),
       damaged_(mirror),
@@ -181,6 +181,7 @@ void Leader::follow(const std::vector<Store::Item>& changes) {
     damaged_.on_changed(item);
     withdrawals_.follow(item);
     kept_.follow(item);
+    quotas_.follow(item);
     if (by_a_leader.contains(item.modified)) continue;
     for (const std::string* prefix : {&keys::kGuests, &keys::kSpecs}) {
       if (item.key.starts_with(*prefix)) quarantine_.on_changed(item.key.substr(prefix->size()));

@@ -53,6 +53,7 @@ class Leader {
   // Ask this before giving a command.
   Outcome<> check_writable() const;
   CommandHandler& commands() { return commands_; }
+  Withdrawals& withdrawals() { return withdrawals_; }
   Quotas& quotas() { return quotas_; }
   Upgrader& upgrader() { return upgrader_; }
   Rebuilder& rebuilder() { return rebuilder_; }

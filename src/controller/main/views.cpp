@@ -179,7 +179,8 @@ api::TenantGuestView tenant_view(const GuestStatus& guest, const OpenDeployments
           .slowed = guest.slowed,
           .awaits_review =
               format_rules::has_archive(spec.format) && spec.archive.value.hold != Hold::kNone,
-          .secrets = std::move(secrets)};
+          .secrets = std::move(secrets),
+          .left_out = guest.left_out};
 }
 
 api::GuestView view(const GuestStatus& guest) {

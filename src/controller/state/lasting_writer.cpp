@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "common/base/json.h"
+
 namespace tercet::controller {
 
 using cluster::LastingRecords;
@@ -14,9 +16,16 @@ Store::Item LastingWriter::get(const std::string& key) const {
 
 // The calendar only orders changes that were made under two copies of etcd, each unknown to the
 // other. Whatever it shows, the number rises.
-cluster::RecordVersion LastingWriter::after(const cluster::RecordVersion& last) const {
-  const int64_t milliseconds = context_.loop.wall_time().time_since_epoch() / 1ms;
-  return {std::max(last.number + 1, milliseconds), chain_.revision()};
+Bytes LastingWriter::with_next_version(const std::string& key, ByteView printed) const {
+  cluster::RecordVersion next{context_.loop.wall_time().time_since_epoch() / 1ms,
+                              chain_.revision()};
+  if (const auto last = LastingRecords::version_of(key, get(key).value.value_or("")))
+    next.number = std::max(next.number, last->number + 1);
+  if (const auto known = records_.all().find(key); known != records_.all().end())
+    next.number = std::max(next.number, known->second.version.number + 1);
+  json::Value record = json::parse_value(printed).value();
+  std::get<json::Object>(record.held).emplace_back("version", json::to_value(next));
+  return json::print_value(record, false);
 }
 
 void LastingWriter::queue(const std::string& key, const std::optional<Bytes>& value) {

@@ -26,11 +26,10 @@ class LastingWriter {
 
   // These join the step of the chain that was appended last.
 
-  // `record` has the version that was read, and is given the next.
+  // Adds the next version.
   template <class Record>
-  void write(const std::string& key, Record record) {
-    record.version = after(record.version);
-    queue(key, print_record(record));
+  void write(const std::string& key, const Record& record) {
+    queue(key, with_next_version(key, print_record(record)));
   }
   // The value is left out unless it is newer than what there is.
   void offer(const std::string& key, const Bytes& value);
@@ -41,7 +40,7 @@ class LastingWriter {
   void on_commit(const std::vector<Store::Write>& writes, Store::Revision revision);
 
  private:
-  cluster::RecordVersion after(const cluster::RecordVersion& last) const;
+  Bytes with_next_version(const std::string& key, ByteView printed) const;
   void queue(const std::string& key, const std::optional<Bytes>& value);
 
   const cluster::Context& context_;

@@ -9,15 +9,20 @@ using Kind = Refusal::Kind;
 using Scope = QuotaKind::Scope;
 
 Quotas::Quotas(const Context& context, const Mirror& mirror, CommitChain& chain,
-               const ClusterState& state)
-    : context_(context), chain_(chain), state_(state) {
-  for (const Store::Item& item : mirror.under(keys::kQuotas)) {
-    const Tenant tenant = item.key.substr(keys::kQuotas.size());
-    if (const auto record = context.read<QuotaRecord>(item).if_sound()) {
-      quotas_[tenant] = *record;
-    } else {
-      unknown_.insert(tenant);
-    }
+               const ClusterState& state, LastingWriter& lasting)
+    : context_(context), chain_(chain), state_(state), lasting_(lasting) {
+  for (const Store::Item& item : mirror.under(keys::kQuotas)) follow(item);
+}
+
+void Quotas::follow(const Store::Item& item) {
+  if (!item.key.starts_with(keys::kQuotas) || !item.value) return;
+  const Tenant tenant = item.key.substr(keys::kQuotas.size());
+  if (const auto record = context_.read<QuotaRecord>(lasting_.get(item.key)).if_sound()) {
+    if (record->max_deployments != of(tenant).max_deployments) deployments_.erase(tenant);
+    quotas_[tenant] = *record;
+    unknown_.erase(tenant);
+  } else if (!quotas_.contains(tenant)) {
+    unknown_.insert(tenant);
   }
 }
 
@@ -31,7 +36,8 @@ Outcome<> Quotas::change(const Tenant& tenant, const Quota& changes) {
   unknown_.erase(tenant);
   quotas_[tenant].change(changes);
   if (changes.max_deployments) deployments_.erase(tenant);
-  chain_.append({{keys::kQuotas + tenant, print_record(QuotaRecord{quotas_[tenant]})}});
+  chain_.append({});
+  lasting_.write(keys::kQuotas + tenant, QuotaRecord{quotas_[tenant]});
   return {};
 }
 

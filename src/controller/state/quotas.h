@@ -9,6 +9,7 @@
 
 #include "common/base/token_bucket.h"
 #include "controller/state/cluster_state.h"
+#include "controller/state/lasting_writer.h"
 
 namespace tercet::controller {
 
@@ -17,7 +18,10 @@ class Quotas {
   static constexpr uint32_t kMostGuests = 10'000;
 
   Quotas(const cluster::Context& context, const cluster::Mirror& mirror, CommitChain& chain,
-         const ClusterState& state);
+         const ClusterState& state, LastingWriter& lasting);
+
+  // With each change that the mirror has taken.
+  void follow(const Store::Item& item);
 
   Outcome<> change(const Tenant& tenant, const Quota& changes);
   Quota of(const Tenant& tenant) const;
@@ -38,6 +42,7 @@ class Quotas {
   const cluster::Context& context_;
   CommitChain& chain_;
   const ClusterState& state_;
+  LastingWriter& lasting_;
   std::map<Tenant, Quota> quotas_;
   std::set<Tenant> unknown_;  // Their records are damaged, so nothing of theirs may grow.
   std::map<Tenant, TokenBucket> deployments_;

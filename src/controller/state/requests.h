@@ -52,6 +52,7 @@ struct Deployment {
   std::optional<GatewayId> gateway;     // and likewise.
   std::shared_ptr<const Bytes> origin;  // For a restore, the backup's state. It is checked too.
   std::optional<BackupSource> file;
+  std::vector<std::string> left_out;    // By Withdrawals.
   Format least_format = kOldestFormat;  // That the cluster must have for that state and the module.
   Actor by;                  // The operator is held to no quota but a tenant's number of guests.
   std::string caller_token;  // The text of a new one. It is not stored.
@@ -210,7 +211,8 @@ struct GuestStatus {
   uint8_t key_fill_percent = 0;
   uint64_t crashes = 0;
   DataFill data_fill;
-  bool is_quarantined = false;  // Then only `spec` and `reason` say anything.
+  std::vector<std::string> left_out;  // Only in the answer to a restore.
+  bool is_quarantined = false;        // Then only `spec` and `reason` say anything.
   ArchiveReport archive;
 };
 

@@ -63,6 +63,29 @@ void Withdrawals::note(const GuestSpec* before, const cluster::GuestRecord& afte
     unchecked_.insert(spec.name);
     return;
   }
+  note_change(before, spec);
+  if (before && before->encrypted_secrets != spec.encrypted_secrets) {
+    GuestSpec changed = *before;
+    changed.secrets = spec.secrets;
+    changed.encrypted_secrets = spec.encrypted_secrets;
+    encrypted_changes_.emplace_back(*before, std::move(changed));
+  }
+}
+
+void Withdrawals::note_encrypted_changes() {
+  for (auto& [before, after] : std::exchange(encrypted_changes_, {})) {
+    const Guest* guest = state_.find(after.id);
+    if (!guest) continue;
+    const Bytes& key = guest->record.spec.env_key.value;
+    if (cluster::decrypt_env(before, key) && cluster::decrypt_env(after, key)) {
+      note_change(&before, after);
+    } else {
+      encrypted_changes_.emplace_back(std::move(before), std::move(after));
+    }
+  }
+}
+
+void Withdrawals::note_change(const GuestSpec* before, const GuestSpec& spec) {
   const std::set<std::string> now = fingerprints_of(spec);
   const std::set<std::string> then = before ? fingerprints_of(*before) : std::set<std::string>();
   if (now == then) return;
@@ -86,8 +109,9 @@ void Withdrawals::note(const GuestSpec* before, const cluster::GuestRecord& afte
   });
 }
 
-Outcome<> Withdrawals::bring_up_to_date(Deployment& deployment) const {
+Outcome<> Withdrawals::bring_up_to_date(Deployment& deployment) {
   GuestSpec& spec = deployment.spec;
+  left_out_.erase(withdrawn_key(spec.tenant, spec.name));
   if (spec.archive.value.restored_as == RestoredAs::kNothing) return {};
   if (const Guest* replaced = deployment.replaces ? state_.find(*deployment.replaces) : nullptr) {
     const GuestSpec& present = replaced->record.spec;
@@ -99,13 +123,30 @@ Outcome<> Withdrawals::bring_up_to_date(Deployment& deployment) const {
     TERCET_TRY(
         apply(lasting_.read<WithdrawnRecord>(withdrawn_key(file->tenant, file->name)), deployment));
   }
-  return apply(lasting_.read<WithdrawnRecord>(withdrawn_key(spec.tenant, spec.name)), deployment);
+  TERCET_TRY(
+      apply(lasting_.read<WithdrawnRecord>(withdrawn_key(spec.tenant, spec.name)), deployment));
+  if (!deployment.left_out.empty())
+    left_out_[withdrawn_key(spec.tenant, spec.name)] = deployment.left_out;
+  return {};
+}
+
+std::vector<std::string> Withdrawals::take_left_out(const GuestSpec& spec) {
+  auto entry = left_out_.extract(withdrawn_key(spec.tenant, spec.name));
+  return entry ? std::move(entry.mapped()) : std::vector<std::string>();
 }
 
 Outcome<> Withdrawals::apply(const WithdrawnRecord& record, Deployment& deployment) const {
   GuestSpec& spec = deployment.spec;
-  if (deployment.caller_token.empty() && lists_token(record, spec.caller_token_hash))
+  // A full list may have dropped it.
+  const bool may_be_withdrawn = lists_token(record, spec.caller_token_hash) ||
+                                (deployment.file && record.fingerprints.size() >= kMostOfName &&
+                                 spec.caller_token_hash != record.caller_token_hash);
+  if (deployment.caller_token.empty() && may_be_withdrawn) {
+    deployment.left_out.emplace_back(spec.caller_token_hash.empty()
+                                         ? "access with no callers' token"
+                                         : "its former callers' token");
     spec.caller_token_hash = record.caller_token_hash;
+  }
   // All else changes by way of the log, and a continuation has that to its end.
   if (spec.archive.value.is_continuation()) return {};
 
@@ -122,11 +163,19 @@ Outcome<> Withdrawals::apply(const WithdrawnRecord& record, Deployment& deployme
                   "--unset-{0}",
                   stale->label());
   }
-  std::erase_if(secrets, is_withdrawn);
-  std::erase_if(spec.allowed_calls,
-                [&](const auto& origin) { return lists(record, fingerprint("origin", origin)); });
-  std::erase_if(spec.idempotent_origins.value, [&](const auto& origin) {
-    return lists(record, fingerprint("idempotent", origin));
+  const auto leave_out_if = [&](bool goes, std::string what) {
+    if (goes) deployment.left_out.push_back(std::move(what));
+    return goes;
+  };
+  std::erase_if(secrets, [&](const GuestSecret& secret) {
+    return leave_out_if(is_withdrawn(secret), "--" + secret.label());
+  });
+  std::erase_if(spec.allowed_calls, [&](const std::string& origin) {
+    return leave_out_if(lists(record, fingerprint("origin", origin)), "--allow-call " + origin);
+  });
+  std::erase_if(spec.idempotent_origins.value, [&](const std::string& origin) {
+    return leave_out_if(lists(record, fingerprint("idempotent", origin)),
+                        "--idempotent-origin " + origin);
   });
   return {};
 }
@@ -137,6 +186,7 @@ void Withdrawals::follow(const Store::Item& item) {
 }
 
 void Withdrawals::tick() {
+  note_encrypted_changes();
   for (const std::string& name : std::exchange(unchecked_, {})) {
     const Guest* guest = state_.find(name);
     if (!guest) continue;

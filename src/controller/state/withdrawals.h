@@ -7,6 +7,7 @@
 // that outlasts the guest and etcd. Only the tenant's own word puts such a setting in force again.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 
@@ -23,7 +24,9 @@ class Withdrawals {
 
   // Call it for every start. A restored guest gets the present token in place of a withdrawn one,
   // and loses whatever else was withdrawn. A file with a withdrawn secret is refused.
-  Outcome<> bring_up_to_date(Deployment& deployment) const;
+  Outcome<> bring_up_to_date(Deployment& deployment);
+  // What the last restore of that guest has lost, for its caller.
+  std::vector<std::string> take_left_out(const GuestSpec& spec);
   // With each change that the mirror has taken.
   void follow(const Store::Item& item);
   // Gives the present token back to guests that an old etcd lists with a withdrawn one.
@@ -31,6 +34,8 @@ class Withdrawals {
 
  private:
   void note(const GuestSpec* before, const cluster::GuestRecord& after);
+  void note_change(const GuestSpec* before, const GuestSpec& spec);
+  void note_encrypted_changes();
   Outcome<> apply(const cluster::WithdrawnRecord& record, Deployment& deployment) const;
   std::set<std::string> fingerprints_of(const GuestSpec& spec) const;
   std::string fingerprint_of(const GuestSecret& secret) const;
@@ -39,6 +44,9 @@ class Withdrawals {
   ClusterState& state_;
   LastingWriter& lasting_;
   std::set<std::string> unchecked_;  // Names.
+  std::map<std::string, std::vector<std::string>> left_out_;
+  // Changes of secrets that this leader could not read, for want of the guest's key.
+  std::vector<std::pair<GuestSpec, GuestSpec>> encrypted_changes_;
 };
 
 }  // namespace tercet::controller

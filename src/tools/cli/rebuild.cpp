@@ -124,8 +124,10 @@ void print_report(const api::RebuildView& report) {
     if (!guest.tenant.empty()) tenants.insert(guest.tenant);
   }
   if (tenants.empty()) return;
-  fmt::print("Tenants' tokens and quotas were only in etcd. Run `tercet token` for {}.\n",
-             fmt::join(tenants, ", "));
+  fmt::print(
+      "Tenants' tokens were lost with etcd, and their quotas may have been. Run `tercet token` for "
+      "{}.\n",
+      fmt::join(tenants, ", "));
 }
 
 Result<> rebuild(const client::Cluster& cluster, const RebuildArguments& options,

@@ -63,6 +63,8 @@ api::DeployRequest settings_for(const RestoreArguments& options, api::DeployRequ
 
 Result<> announce_restored(const api::GuestView& guest, bool json) {
   warn_if_without_standby(guest, stderr);
+  for (const std::string& setting : guest.left_out)
+    fmt::print(stderr, "Left out, since it has been withdrawn: {}\n", harmless(setting));
   if (json) {
     print_json(guest);
   } else if (guest.awaits_review) {

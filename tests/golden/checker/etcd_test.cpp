@@ -26,9 +26,9 @@ void check_records(const std::string& path) {
 
 TEST(Golden, TheRecordsInEtcd) {
   check_records<HostRecord, GatewayRecord, ControllerRecord, KeptRecord, PulseRecord, GuestRecord,
-                PlacementRecord, ModuleRecord, TenantRecord, WithdrawnRecord, StoppedRecord,
-                SharesRecord, DeadlineRecord, QuotaRecord, HeldNameRecord, RestoreRecord,
-                BookRecord, ActionRecord>(GOLDEN_FILES "/etcd_records.json");
+                PlacementRecord, ModuleRecord, TenantRecord, VersionedRecord, WithdrawnRecord,
+                StoppedRecord, SharesRecord, DeadlineRecord, QuotaRecord, HeldNameRecord,
+                RestoreRecord, BookRecord, ActionRecord>(GOLDEN_FILES "/etcd_records.json");
 }
 
 }  // namespace
