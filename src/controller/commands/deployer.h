@@ -39,7 +39,7 @@ class Deployer {
     const ArchiverSets& archivers;
     const Rebuilder& rebuilder;
     const HouseCheck& house_check;
-    const Withdrawals& withdrawals;
+    Withdrawals& withdrawals;
   };
 
   Deployer(const cluster::Context& context, const FailureDetector& detector, CommitChain& chain,
