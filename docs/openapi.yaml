@@ -1153,6 +1153,7 @@ components:
         awaits_review: {type: boolean, description: "It takes no request, and its calls are held."}
         secrets: {type: array, items: {$ref: "#/components/schemas/Secret"}}
         left_out: {type: array, items: {type: string}, description: "In the answer to a restore, the settings that it left out as withdrawn since."}
+        instance: {type: string, description: Tells it from other guests that have had its name.}
 
     Guest:
       type: object
@@ -1174,6 +1175,7 @@ components:
         awaits_review: {type: boolean, description: "It takes no request, and its calls are held."}
         secrets: {type: array, items: {$ref: "#/components/schemas/Secret"}}
         left_out: {type: array, items: {type: string}, description: "In the answer to a restore, the settings that it left out as withdrawn since."}
+        instance: {type: string, description: Tells it from other guests that have had its name.}
         id: {type: integer}
         gateway: {type: string}
         displaced: {type: boolean, description: "Its tenant has a dedicated gateway, but it is on a shared one."}

@@ -3,12 +3,15 @@
 import concurrent.futures
 import datetime
 import json
+import os
 import signal
 import time
+from unittest import mock
 
 from going_back import GoingBack
-from harness import ClusterTest, fresh_key, request, tercet, wait_until
+from harness import BUILD, ClusterTest, fresh_key, request, tercet, wait_until
 from notifier_cases import Merchant
+from test_rolling_upgrade import FORMAT4_RELEASE
 
 PARTNER = "https://partner.invalid"
 
@@ -145,6 +148,89 @@ class Withdrawn(GoingBack):
         self.check()
         self.assertTrue(self.works("fresh-ann.json"))
         self.restore_the_file("copy")
+
+
+class Doubts(GoingBack):
+    def open_ledger(self, **flags):
+        cluster = self.start(hosts=6, **flags)
+        cluster.deploy("shop", "payments", "--caller-token=leaked", "--archive=all")
+        cluster.run("backup", "shop", cluster.folder / "backup")
+        return cluster
+
+    def set_token(self, token):
+        (file := self.cluster.folder / "token").write_text(token)
+        self.cluster.run("caller-token", "shop", file)
+        wait_until("it is in force", lambda: self.tokens() == [token])
+
+    def tokens(self):
+        return [token for token in ("none", "leaked", "second", "fresh") if self.cluster.insist(
+            "shop", "GET", "/total", headers={"Authorization": f"Bearer {token}"}).status == 200]
+
+    def stop_and_restore(self, *flags):
+        self.cluster.run("stop", "shop", "--yes", "--force")
+        self.cluster.run("restore", "shop", self.cluster.folder / "backup", *flags)
+        return self.tokens()
+
+    def test_an_open_namesake_opens_no_restored_ledger(self):
+        cluster = self.open_ledger()
+        self.set_token("fresh")
+        cluster.run("stop", "shop", "--yes")
+        cluster.deploy("shop")
+        self.assertEqual(self.stop_and_restore(), [])
+
+    def test_a_token_that_a_restore_has_replaced_stays_replaced(self):
+        self.open_ledger()
+        self.stop_and_restore("--caller-token=fresh")
+        self.assertEqual(self.stop_and_restore(), ["fresh"])
+
+    def test_a_change_under_an_older_leader_counts(self):
+        cluster = self.open_ledger(nodes_build=FORMAT4_RELEASE, controllers=2)
+        cluster.kill("c1")
+        cluster.up()
+        wait_until("the new release leads", lambda: cluster.leader() == "c1")
+        self.set_token("second")
+        cluster.kill("c1")
+        self.set_token("fresh")
+        cluster.down()
+        cluster.up()
+        self.assertIn(self.stop_and_restore(), ([], ["fresh"]))
+
+    def test_what_a_late_archiver_knows_is_merged_with_changes_since(self):
+        cluster = self.open_ledger()
+        self.copy("etcd", "controllers")
+        self.set_token("fresh")
+        cluster.down()
+        self.put_back("etcd", "controllers")
+        (cluster.folder / "archive").rename(cluster.folder / "old-archive")
+        cluster.up()
+        cluster.await_whole()
+        cluster.run("upgrade", "shop", f"--allow-call={PARTNER}")
+        cluster.run("upgrade", "shop", f"--allow-call={self.bank.origin}")
+        cluster.kill("a1")
+        self.put_back("archive")
+        cluster.up()
+        wait_until("only the present token works", lambda: self.tokens() == ["fresh"])
+
+    def test_the_restore_of_one_guest_of_a_lost_site_knows_its_withdrawals(self):
+        cluster = self.open_ledger()
+        self.set_token("fresh")
+        self.destroy_site()
+        cluster.up()
+        cluster.run("restore", "shop", "--from-archive")
+        self.assertEqual(self.stop_and_restore(), ["fresh"])
+
+    def test_a_revocation_after_a_rebuild_beats_a_token_from_a_calendar_that_was_ahead(self):
+        cluster = self.open_ledger()
+        cluster.kill("c1")
+        with mock.patch.dict(os.environ, {"LD_PRELOAD": str((BUILD / "tests/cluster/libcalendar_ahead.so").resolve())}):
+            cluster.up()
+        cluster.run("token", "ann", "--out", file := cluster.folder / "ann.json")
+        self.await_remembered("tenants/ann")
+        cluster.down()
+        self.wipe("etcd")
+        self.rebuild()
+        cluster.run("token", "ann", "--revoke")
+        self.assertRefused(tercet("status", "--cluster", file, check=False), "revoked")
 
 
 class Crowds(ClusterTest):

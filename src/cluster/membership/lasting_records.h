@@ -24,6 +24,8 @@ class LastingRecords {
   static bool covers(const std::string& key);
   // Empty if the record is damaged.
   static std::optional<RecordVersion> version_of(const std::string& key, ByteView value);
+  // Of two sound copies, the later one, or the later of each part. Among equals it is `present`.
+  static Bytes merge(const std::string& key, const Bytes& present, const Bytes& other);
 
   LastingRecords(const Context& context, const Mirror& mirror)
       : context_(context), mirror_(mirror) {}

@@ -186,14 +186,6 @@ struct TenantRecord {
   TERCET_FIELDS(token_hash, former_token_hash, older_token_hashes)
 };
 
-// See controller/state/withdrawals.h.
-struct WithdrawnRecord {
-  std::vector<std::string> fingerprints;  // Oldest first.
-  std::string caller_token_hash;          // The last that was in force.
-
-  TERCET_FIELDS(fingerprints, caller_token_hash)
-};
-
 // See controller/state/recorded_stops.h.
 struct StoppedRecord {
   uint64_t forced_recoveries = 0;

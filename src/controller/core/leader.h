@@ -91,7 +91,7 @@ class Leader {
   ActionLog actions_;
   ClusterState state_;
   LastingWriter lasting_;
-  Withdrawals withdrawals_{context_, state_, lasting_};
+  Withdrawals withdrawals_{context_, mirror_, state_, lasting_};
   RecordedStops stops_{state_, lasting_};
   Health health_;
   RepairQueue repairs_;

@@ -67,7 +67,7 @@ class ClusterState {
   void on_new_settings(OnNewSettings note) { note_new_settings_ = std::move(note); }
   // Likewise for the step that removes a guest.
   using OnRemoval = std::function<void(const cluster::GuestRecord&)>;
-  void on_removal(OnRemoval note) { note_removal_ = std::move(note); }
+  void on_removal(OnRemoval note) { note_removal_.push_back(std::move(note)); }
   // True if that is the key of the guest's environment, and it lacked it.
   bool take_env_key(GuestId id, ByteView key);
   void choose_gateway(GuestId id, const GatewayId& gateway);
@@ -159,7 +159,7 @@ class ClusterState {
   Format format_;
   std::function<void(GuestSpec&, Assignment&)> amend_new_guest_ = [](auto&, auto&) {};
   OnNewSettings note_new_settings_ = [](auto*, auto&) {};
-  OnRemoval note_removal_ = [](auto&) {};
+  std::vector<OnRemoval> note_removal_;
   std::map<GuestId, Guest> guests_;
   std::map<std::string, GuestId> names_;
   std::map<Tenant, std::set<GuestId>> by_tenant_;

@@ -1,6 +1,8 @@
 #include "controller/state/damaged_records.h"
 
 #include "cluster/records/keys.h"
+#include "cluster/records/withdrawn_record.h"
+#include "common/base/codec.h"
 
 namespace tercet::controller {
 namespace {
@@ -16,6 +18,11 @@ struct RecordKind {
 template <class Record>
 Result<> check_parses(ByteView value) {
   return parse_record<Record>(value).map([](const Record&) {});
+}
+
+Result<> check_withdrawals(ByteView value) {
+  if (!decode<WithdrawnRecord>(value)) return fail("it cannot be decoded");
+  return {};
 }
 
 const RecordKind* record_kind_of(const std::string& key) {
@@ -39,7 +46,7 @@ const RecordKind* record_kind_of(const std::string& key) {
       {keys::kModules, check_parses<ModuleRecord>, "the module is kept: deploy it again"},
       {keys::kTenants, check_parses<TenantRecord>,
        "the tenant has no token until `tercet token` gives it one"},
-      {keys::kWithdrawn, check_parses<WithdrawnRecord>,
+      {keys::kWithdrawn, check_withdrawals,
        "a restore may bring back what was withdrawn: `tercet caller-token` begins it anew"},
       {keys::kQuotas, check_parses<QuotaRecord>,
        "set the tenant's whole quota again with `tercet token --keep`"},

@@ -14,15 +14,13 @@ Store::Item LastingWriter::get(const std::string& key) const {
   return found == queued_.end() ? records_.get(key) : Store::Item{key, found->second};
 }
 
-// The calendar only orders changes that were made under two copies of etcd, each unknown to the
-// other. Whatever it shows, the number rises.
 Bytes LastingWriter::with_next_version(const std::string& key, ByteView printed) const {
-  cluster::RecordVersion next{context_.loop.wall_time().time_since_epoch() / 1ms,
-                              chain_.revision()};
-  if (const auto last = LastingRecords::version_of(key, get(key).value.value_or("")))
-    next.number = std::max(next.number, last->number + 1);
+  int64_t last = 0;
+  if (const auto present = LastingRecords::version_of(key, get(key).value.value_or("")))
+    last = present->number;
   if (const auto known = records_.all().find(key); known != records_.all().end())
-    next.number = std::max(next.number, known->second.version.number + 1);
+    last = std::max(last, known->second.version.number);
+  const cluster::RecordVersion next{number_after(last), chain_.revision()};
   json::Value record = json::parse_value(printed).value();
   std::get<json::Object>(record.held).emplace_back("version", json::to_value(next));
   return json::print_value(record, false);
@@ -34,10 +32,11 @@ void LastingWriter::queue(const std::string& key, const std::optional<Bytes>& va
 }
 
 void LastingWriter::offer(const std::string& key, const Bytes& value) {
-  const auto offered = LastingRecords::version_of(key, value);
+  if (!LastingRecords::version_of(key, value)) return;
   const std::optional<Bytes> present = get(key).value;
-  const auto version = present ? LastingRecords::version_of(key, *present) : std::nullopt;
-  if (offered && (!present || (version && version->number < offered->number))) queue(key, value);
+  const bool is_sound = present && LastingRecords::version_of(key, *present);
+  const Bytes merged = is_sound ? LastingRecords::merge(key, *present, value) : value;
+  if (merged != present) queue(key, merged);
 }
 
 void LastingWriter::prune(const std::string& prefix, size_t most_bytes,

@@ -24,6 +24,13 @@ class LastingWriter {
     return context_.read<Record>(get(key)).if_sound().value_or(Record{});
   }
 
+  // The calendar only orders changes that were made under two copies of etcd, each unknown to the
+  // other. Whatever it shows, the number rises.
+  int64_t number_after(int64_t last) const {
+    return std::max<int64_t>(last + 1, context_.loop.wall_time().time_since_epoch() / 1ms);
+  }
+
+  void begin_step() { chain_.append({}); }
   // These join the step of the chain that was appended last.
 
   // Adds the next version.
@@ -31,7 +38,7 @@ class LastingWriter {
   void write(const std::string& key, const Record& record) {
     queue(key, with_next_version(key, print_record(record)));
   }
-  // The value is left out unless it is newer than what there is.
+  // Only what is newer than the present record is written.
   void offer(const std::string& key, const Bytes& value);
   // Deletes the oldest under `prefix` that `may_go`, until those have at most `most_bytes`.
   void prune(const std::string& prefix, size_t most_bytes,

@@ -11,6 +11,7 @@
 #include <set>
 #include <string>
 
+#include "cluster/records/withdrawn_record.h"
 #include "controller/state/cluster_state.h"
 #include "controller/state/lasting_writer.h"
 
@@ -18,9 +19,8 @@ namespace tercet::controller {
 
 class Withdrawals {
  public:
-  static constexpr size_t kMostOfName = 1024;
-
-  Withdrawals(const cluster::Context& context, ClusterState& state, LastingWriter& lasting);
+  Withdrawals(const cluster::Context& context, const cluster::Mirror& mirror, ClusterState& state,
+              LastingWriter& lasting);
 
   // Call it for every start. A restored guest gets the present token in place of a withdrawn one,
   // and loses whatever else was withdrawn. A file with a withdrawn secret is refused.
@@ -33,12 +33,20 @@ class Withdrawals {
   void tick();
 
  private:
+  using Prints = std::set<cluster::SettingPrint>;
+
+  cluster::WithdrawnRecord read(const Tenant& tenant, const std::string& name) const;
+  void catch_up(const cluster::Mirror& mirror, const GuestSpec& spec);
   void note(const GuestSpec* before, const cluster::GuestRecord& after);
-  void note_change(const GuestSpec* before, const GuestSpec& spec);
+  void note_start(const GuestSpec& spec);
+  void note_stop(const cluster::GuestRecord& guest);
+  void note_change(const GuestSpec& before, const GuestSpec& spec);
   void note_encrypted_changes();
-  Outcome<> apply(const cluster::WithdrawnRecord& record, Deployment& deployment) const;
-  std::set<std::string> fingerprints_of(const GuestSpec& spec) const;
-  std::string fingerprint_of(const GuestSecret& secret) const;
+  void write(const GuestSpec& spec, const Prints& lost, const Prints& gained);
+  void add(const GuestSpec& spec, const cluster::WithdrawnRecord& news);
+  Outcome<> apply(const Tenant& tenant, const std::string& name, Deployment& deployment) const;
+  Prints prints_of(const GuestSpec& spec) const;
+  cluster::SettingPrint print_of(const GuestSecret& secret) const;
 
   const cluster::Context& context_;
   ClusterState& state_;
