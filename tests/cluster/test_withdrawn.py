@@ -183,6 +183,16 @@ class Doubts(GoingBack):
         self.stop_and_restore("--caller-token=fresh")
         self.assertEqual(self.stop_and_restore(), ["fresh"])
 
+    def test_a_guest_that_moves_to_a_name_keeps_the_origin_that_its_last_bearer_gave_up(self):
+        cluster = self.start(hosts=6)
+        for name in ("shop", "next"):
+            self.open_shop(name, "--restart-on-crash")
+        cluster.run("upgrade", "shop", f"--allow-call={PARTNER}")
+        cluster.run("stop", "shop", "--yes")
+        cluster.run("stop", "next", "--yes", "--backup", cluster.folder / "backup")
+        cluster.run("restore", "shop", cluster.folder / "backup", "--continue")
+        self.assertEqual(self.charge(1).status, 200)
+
     def test_a_change_under_an_older_leader_counts(self):
         cluster = self.open_ledger(nodes_build=FORMAT4_RELEASE, controllers=2)
         cluster.kill("c1")

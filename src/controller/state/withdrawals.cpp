@@ -252,6 +252,8 @@ Outcome<> Withdrawals::apply(const Tenant& tenant, const std::string& name,
   std::erase_if(secrets, [&](const GuestSecret& secret) {
     return leave_out_if(is_withdrawn(secret), "--" + secret.label());
   });
+  // A guest that moves to another name has all its own changes, and no review to catch a refusal.
+  if (spec.archive.value.restored_as == RestoredAs::kMove && file && name != file->name) return {};
   const auto leave_out_origins = [&](const std::string& option, std::vector<std::string>& origins) {
     std::erase_if(origins, [&](const std::string& origin) {
       return leave_out_if(record.has_withdrawn(print_of_origin(option, origin)), option + origin);
