@@ -17,4 +17,6 @@
 
 A version is the greater of the last plus one and the calendar's milliseconds. The calendar only orders changes under two copies of etcd.
 
-**What is left.** With no disk of a controller or archiver from after the change, nothing knows of it. Nor is a change known that an earlier release made. After 1,024 later withdrawals from one name, the oldest is forgotten.
+**Wrong guesses.** An outside check broke the first version in six ways: see [the bugs](bugs/open-namesake-opens-a-restored-ledger.md). Above all, one version for a whole record let a change under an old etcd erase what a late archiver knew. Each setting now has its own, and copies are merged.
+
+**What is left.** With no disk of a controller or archiver from after the change, nothing knows of it. Nor is a change known that an earlier release made. After 1,024 later withdrawals from one name, the oldest is forgotten, though a file's token is then doubted. A tenant's tokens under two copies of etcd are still ordered by the calendar.

@@ -1,24 +1,40 @@
 #include "cluster/membership/lasting_records.h"
 
 #include "cluster/records/keys.h"
+#include "cluster/records/withdrawn_record.h"
+#include "common/base/codec.h"
 
 namespace tercet::cluster {
 namespace {
 
 constexpr Duration kWriteBackPeriod = 100ms;
-constexpr size_t kMostWrittenBack = 24;  // Inside the store's limit on one transaction.
+constexpr size_t kMostWrittenBack = 16;  // Inside the store's limit on one transaction.
 
 }  // namespace
 
 bool LastingRecords::covers(const std::string& key) {
   return key.starts_with(keys::kRevoked) || key.starts_with(keys::kTenants) ||
-         key.starts_with(keys::kWithdrawn) || key.starts_with(keys::kStopped);
+         key.starts_with(keys::kWithdrawn) || key.starts_with(keys::kStopped) ||
+         key.starts_with(keys::kQuotas);
 }
 
 std::optional<RecordVersion> LastingRecords::version_of(const std::string& key, ByteView value) {
   if (key.starts_with(keys::kRevoked)) return RecordVersion{};  // Only its key counts.
+  if (key.starts_with(keys::kWithdrawn)) {
+    const auto withdrawn = decode<WithdrawnRecord>(value);
+    if (!withdrawn) return std::nullopt;
+    return RecordVersion{static_cast<int64_t>(withdrawn->newest_version())};
+  }
   const Result<VersionedRecord> record = parse_record<VersionedRecord>(value);
   return record ? std::optional(record->version) : std::nullopt;
+}
+
+Bytes LastingRecords::merge(const std::string& key, const Bytes& present, const Bytes& other) {
+  if (!key.starts_with(keys::kWithdrawn))
+    return version_of(key, other)->number > version_of(key, present)->number ? other : present;
+  WithdrawnRecord both = *decode<WithdrawnRecord>(ByteView(present));
+  both.merge(*decode<WithdrawnRecord>(ByteView(other)));
+  return encode(both);
 }
 
 void LastingRecords::keep(const std::string& key, Known record) {
@@ -28,11 +44,11 @@ void LastingRecords::keep(const std::string& key, Known record) {
 }
 
 void LastingRecords::learn(const std::string& key, const Bytes& value, Store::Revision committed) {
-  const auto version = covers(key) ? version_of(key, value) : std::nullopt;
+  if (!covers(key) || !version_of(key, value)) return;
   const auto known = known_.find(key);
-  if (!version || (known != known_.end() && known->second.version.number >= version->number))
-    return;
-  keep(key, {*version, value, committed});
+  const Bytes merged = known == known_.end() ? value : merge(key, known->second.value, value);
+  if (known != known_.end() && merged == known->second.value) return;
+  keep(key, {*version_of(key, merged), merged, committed});
   unconfirmed_.insert(key);
 }
 
@@ -47,10 +63,12 @@ void LastingRecords::follow(const Store::Item& item) {
   if (!version) return;
   const auto known = known_.find(item.key);
   // In the midst of a roll a leader of an earlier release may write it, with no version.
-  const bool is_current = known == known_.end() ||
-                          version->number >= known->second.version.number ||
-                          (version->number == 0 && item.modified > known->second.version.revision);
-  if (is_current) keep(item.key, {*version, *item.value});
+  const bool stands_alone =
+      known == known_.end() || (version->number == 0 && known->second.version.revision != 0 &&
+                                item.modified > known->second.version.revision);
+  const Bytes merged =
+      stands_alone ? *item.value : merge(item.key, *item.value, known->second.value);
+  keep(item.key, {*version_of(item.key, merged), merged});
 }
 
 // What is known may itself be out of date. So a tenant that has no token that works is given none.
@@ -58,8 +76,10 @@ Store::Item LastingRecords::get(const std::string& key) const {
   Store::Item item = mirror_.get(key);
   const auto known = known_.find(key);
   if (known == known_.end() || item.value == known->second.value) return item;
-  if (!key.starts_with(keys::kTenants) || known->second.committed > mirror_.revision() ||
-      (item.value && version_of(key, *item.value)))
+  const bool is_token = key.starts_with(keys::kTenants);
+  const bool is_grant = is_token || key.starts_with(keys::kQuotas);
+  const bool grants_nothing = item.value ? is_grant && !version_of(key, *item.value) : is_token;
+  if (!grants_nothing || known->second.committed > mirror_.revision())
     item.value = known->second.value;
   return item;
 }

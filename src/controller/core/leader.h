@@ -53,6 +53,7 @@ class Leader {
   // Ask this before giving a command.
   Outcome<> check_writable() const;
   CommandHandler& commands() { return commands_; }
+  Withdrawals& withdrawals() { return withdrawals_; }
   Quotas& quotas() { return quotas_; }
   Upgrader& upgrader() { return upgrader_; }
   Rebuilder& rebuilder() { return rebuilder_; }
@@ -90,7 +91,7 @@ class Leader {
   ActionLog actions_;
   ClusterState state_;
   LastingWriter lasting_;
-  Withdrawals withdrawals_{context_, state_, lasting_};
+  Withdrawals withdrawals_{context_, mirror_, state_, lasting_};
   RecordedStops stops_{state_, lasting_};
   Health health_;
   RepairQueue repairs_;

@@ -78,9 +78,9 @@ void Rebuilder::on_holdings(const HostId& from, const Holdings& holdings) {
   for (const std::string& module : holdings.modules) round_->module_holders[module].push_back(from);
 }
 
-// For what was withdrawn or revoked under the lost etcd, in case no controller's disk is left.
+// For what was withdrawn or revoked under a lost etcd, in case no controller's disk is left.
 void Rebuilder::ask_archivers() {
-  next_poll_ = context_.loop.now() + timings::kPulsePeriod;
+  next_poll_ = context_.loop.now() + 4 * timings::kTick;
   std::vector<ArchiverAddress> unheard = parts_.archivers.all();
   std::erase_if(unheard, [&](const auto& archiver) { return archivers_heard_.contains(archiver); });
   if (unheard.empty()) return;
@@ -94,6 +94,7 @@ void Rebuilder::ask_archivers() {
         LostRecords{context_, parts_.mirror, parts_.chain, parts_.lasting}.put_back(site);
       }
     }
+    next_poll_ = context_.loop.now() + timings::kPulsePeriod;
     poll_.reset();
   };
   poll_ = archive::ArchiverPoll::ask(context_.loop, context_.network, unheard,
@@ -105,7 +106,7 @@ void Rebuilder::tick() {
   const RealTime now = context_.loop.now();
   retriever_.tick();
   has_been_open_ |= is_open();
-  if (open_until_ && !poll_ && now >= next_poll_) ask_archivers();
+  if (!poll_ && now >= next_poll_) ask_archivers();
   if (round_ && ((round_->awaited.empty() && !poll_) || now >= round_->deadline)) {
     conclude(*std::exchange(round_, std::nullopt));
   }
