@@ -25,6 +25,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [A clock that stands in a pause, and a brake for its backlog](a-clock-that-stands-in-a-pause.md): where entries cut a span must not show.
 - [Signing the log](signing-the-log.md): one flipped bit turned a payment of 100 into 900, and a MAC alone did not mend it.
 - [The log on disk](log-on-disk.md): zeroed, reused segments and plain `fdatasync`; `O_DIRECT` did not pay.
+- [Zone mates among three seats](mates-among-three-seats.md): no zone saves an input alone, at the price of one seat in every quorum.
 
 ## Timing
 
@@ -78,6 +79,9 @@ The code and every check of it were written and run by models. Where an entry sa
 - [Tokens live as long as their replies](tokens-live-as-long-as-their-replies.md): records in the key table, in place of two bounded lists.
 - [Whose key is it?](credentials-of-a-repeat.md): a repeat with other credentials is refused, since a space of keys for each caller could charge twice.
 - [The payments parser](payments-parser.md): a guest pays by the instruction, so it reads eight bytes at a time.
+- [Marked transactions](marked-transactions.md): the host guards what Go's SDK could not.
+- [Work that an upgrade cannot see](work-that-an-upgrade-cannot-see.md): work that will end looks just like a job that never will.
+- [The last room](the-last-room.md): how a full store books its charges, and still empties itself.
 
 ## The archive
 
@@ -87,6 +91,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [The archive in S3](the-archive-in-s3.md): a copy that no call waits for, and that therefore restores forks.
 - [Why a rebuild is safe](why-a-rebuild-is-safe.md)
 - [Keeping a host's snapshots sound](keeping-snapshots-sound.md)
+- [Prepare a restore, then commit](prepare-a-restore-then-commit.md): nothing is sealed or deleted before its successor has been rehearsed.
 
 ## Placement and control
 
@@ -200,6 +205,8 @@ The code and every check of it were written and run by models. Where an entry sa
 - [A ledger larger than memory](a-ledger-larger-than-memory.md): a hash tree on disk, and a fixed cost for a miss.
 - [Copying files into and out of a guest](copying-files.md): requests that the replica answers, by a ticket.
 - [An acquirer as a tenant writes it](an-acquirer-as-a-tenant-writes-it.md): what a whole payment counts, and why both rates were missed.
+- [What is withdrawn stays withdrawn](what-is-withdrawn-stays-withdrawn.md): records that outlast etcd, and fingerprints of what was taken away.
+- [Weaknesses that stand](weaknesses-that-stand.md): which of them let one tenant, client or host harm another's guest.
 
 ## Knowing that it works
 
@@ -236,3 +243,4 @@ The code and every check of it were written and run by models. Where an entry sa
 - [JavaScript beside its two suites](javascript-conformance.md): which library replaced what, and what test262 and the Web Platform Tests found.
 - [JavaScript's last silent differences, and its forms and encodings](javascript-iterators-and-forms.md): the packages that were tried, and a bug in `new`.
 - [Time zones and money in JavaScript](javascript-intl.md): the usual polyfill differed from Node in one date of nine, so the build reads Node's own ICU.
+- [Tests that were changed for format 5](tests-changed-for-format-5.md): a second reader's verdict on each.

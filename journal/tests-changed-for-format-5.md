@@ -1,7 +1,50 @@
 # Tests that were changed for format 5
 
-A model that did not write them read the changes. `DamageInEtcd` is stricter, and `RollingUpgrade` and `ForkedBackups` are as strict. **`sim.new-format` is less strict:** it has 50 seeds from format 3, not 100. Format 4 has also lost its unit-test run and golden bytes. The later edit of `RollingUpgrade`, which rolls the archiver and ignores `a1` in the status, has had no second reader.
+A model that wrote none of these changes read every removed or changed line of `tests` and `cmake` since 7e8ce1c3, but for the golden files of bytes. The verdicts are its own, from reading. Edits that only follow a renamed function or a new signature are left out.
 
-- `DamageInEtcd.OnlyAStopFreesTheNameEvenWithNoSoundReplicaConfig` expected a plain stop to delete a quarantined guest with no fence, which was the bug. It demands a refusal, and makes the same checks after a forced stop.
-- `RollingUpgrade` also runs from format 4, where it rolls the archiver too. The simulator's story of a new format starts from 3 or 4, by its seed. `ForkedBackups` run in the newest format.
-- `Gateways.AGuestThatCallsGoesToOneOfTheLastReleaseOnlyIfThereIsNoOther` asserts the bug `roll-charges-open-orders-twice`, and is replaced with that bug's mend.
+## Less strict
+
+| test | change | verdict |
+| --- | --- | --- |
+| `SmallBackups.CannotForgeMoreWaitingRequestsThanTheGuestCountsFor` | The forged file has 270 MiB, and not 60. | A true loss. [The mend of K60](bugs/small-guests-backup-is-refused.md) accepts the smaller forgery, which is now an open bug with its own test. |
+| Two of `cluster.forks`, and `_review` in `tests/promises` | They use a later key or `--accept-keys`, where they demanded that a fresh UUIDv7 be served right after `--release`. | That demand was [the bug](bugs/fast-clients-repeat-charges-after-a-restore.md). `ForkedBackups` checks both sides of the five minutes. But the promise check no longer runs a plain `--release`. |
+| `Credentials.AnHonestRetryMayChangeAllElse` | The retry changes a nonce, and no longer a signature. | Narrower by [design](bugs/unsigned-repeat-gets-a-signers-reply.md). `KeysOfCallers` has the signatures. |
+| `test_sqlite` of `languages.ledgers` | It deploys with `--restart-on-crash`. | Needed by [design](bugs/log-file-lets-an-upgrade-empty-a-ledger.md). A crash there would now restart the guest, where it would have held it. |
+| The golden files | They hold format 5 in place of 4. | No file pins format 4's bytes. Only the roll from a real build of 0.2.0 checks them. |
+
+Also, `promises.roll` still starts from format 3, so no roll from 0.2.0 has its record checked against every promise.
+
+## Replaced, because they asserted a bug
+
+| test | it now demands | verdict |
+| --- | --- | --- |
+| `DamageInEtcd.OnlyAStopFreesTheNameEvenWithNoSoundReplicaConfig` | That a plain stop be refused, and the rest after a forced one | Stricter |
+| `Gateways.AGuestThatCallsWaitsRatherThanGoToOneThatRepeatsCalls` | No gateway, until a new one is up | Stricter |
+| `Listening.ResultsThatNobodyWaitsForAreKept…` | All results in format 5, and the old limit before it | Stricter |
+| `PaymentsSettings.DropsTheOldestPaymentAndReleasesItsMoney` | The balance, as well as what is held | Stricter |
+| `test_a_handler_that_fails_costs_its_request_and_says_why` | 502 and its body, where it checked only a body | Stricter |
+| `ForkedBackups.RefuseOnlyUnknownKeysThatTheOriginalMayHaveTaken` | 423 at five minutes, and service 1 ms later | As strict in format 5. In format 4 it no longer tries a key of just after the restore. |
+| `test_a_call_that_is_open_at_a_move_gets_its_true_409_and_is_sent_once` | The same 409 and one sending, but as no decline | As strict |
+| `AForcedRecoveryThatNoDiskHeardOf.SuspendsTheGuestIfAFollowerRemembers…` | In two tests: a refusal if that follower was up, and a suspension if it comes later | As strict |
+| The fixture `ANamesake` | The same, after an empty rebuild | As strict |
+
+## Otherwise changed
+
+| test | change | verdict |
+| --- | --- | --- |
+| `RollingUpgrade` | It also runs from format 4, rolls the archiver, and skips `a1` in the status's list of old nodes. | As strict. Nothing checks that the list names an old archiver. |
+| `sim.new-format`, and the unit tests in older formats | For a while they had 50 seeds from format 3, and no run in format 4. Now each format has 100 seeds and a run. | Stricter |
+| The simulator's `Custody` | It counts the machines' own zones. | Stricter |
+| `SeatModel` | It also has mates among three seats, and two pairs. | Stricter |
+| `cluster.access`, `cluster.rotation`, `cluster.withdrawn` | More fields and words in exact checks | As strict, or stricter |
+| `wpt.toml` | The excuse for `duplex` is gone, and `stalledBody` gives it. | Stricter |
+| `clerk.c` | It frees a key in the words of both formats. | As strict |
+| `ALargeResponseWaitsUnreadUntilThereIsRoomForIt` | Room comes in steps, of which it holds the first. | As strict |
+| Planted bugs | Their edits follow moved code. | As strict |
+
+## Outside scripts that no longer pass
+
+| script | exit | why | its scene is kept by |
+| --- | --- | --- | --- |
+| `retry-after-is-answered-for-ever` | 1 | Its guest frees a key by `no-store`. | `cluster.keys` |
+| `tenant-is-told-to-stop-its-guest` | 2 | It waits for format 4. | `cluster.true_words` |

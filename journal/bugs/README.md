@@ -324,10 +324,137 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 
 ## Bugs of 7e8ce1c3
 
-- [large-result-gives-clients-each-others-replies](large-result-gives-clients-each-others-replies.md)
-- [burst-of-calls-garbles-approvals](burst-of-calls-garbles-approvals.md)
-- [long-host-name-fails-a-neighbours-payment](long-host-name-fails-a-neighbours-payment.md)
-- [replace-deletes-payments-of-absent-hosts](replace-deletes-payments-of-absent-hosts.md)
+These include bugs that their mends caused. [The known issues](../../README.md#known-issues) say what is left of each.
+
+- [Acquirer approves on a redirect](acquirer-approves-on-a-redirect.md)
+- [An order waited for a dead leader](an-order-waited-for-a-dead-leader.md)
+- [An answered webhook was sent again](answered-webhook-is-sent-again.md)
+- [archive-restore-regains-a-withdrawn-origin](archive-restore-regains-a-withdrawn-origin.md)
+- [Async timer pays again and again](async-timer-pays-again-and-again.md)
+- [A bank that asked late got no certificate](bank-that-asks-late-gets-no-certificate.md)
+- [A broken link left an archive's rot unmended](broken-link-leaves-an-archives-rot-unmended.md)
+- [A burst of calls garbled approvals](burst-of-calls-garbles-approvals.md)
+- [A burst of results killed an old program](burst-of-results-kills-an-old-program.md)
+- [A call carried another Host header](call-carries-another-host-header.md)
+- [Calls had no User-Agent](calls-have-no-user-agent.md)
+- [`tercet calls` printed a secret](calls-prints-a-secret.md)
+- [A continuation halted on one bad request](continuation-halts-on-one-bad-request.md)
+- [A damaged module doomed later guests](damaged-module-dooms-later-guests.md)
+- [Dead merchants' names failed the bank's calls](dead-merchants-names-fail-the-banks-calls.md)
+- [A deployment before a rebuild took a lost name](deploy-before-a-rebuild-takes-a-lost-name.md)
+- [Drain calls the last copies no replicas](drain-calls-the-last-copies-no-replicas.md)
+- [Drain misses a quarantined guests seats](drain-misses-a-quarantined-guests-seats.md)
+- [A store's ordinary failures blocked every restore from S3](empty-page-of-s3-blocks-the-copy-and-the-restore.md)
+- [The end of an overlap split the replicas](end-of-overlap-splits-the-replicas.md)
+- [Example ledger holds money for ever](example-ledger-holds-money-for-ever.md)
+- [A failed command shut a tenant out](failed-token-command-shuts-a-tenant-out.md)
+- [One timer or webhook blocked all others in a full store](failing-timer-blocks-the-purge.md)
+- [A fast client's repeat charged again after a restore](fast-clients-repeat-charges-after-a-restore.md)
+- [A damaged journal passed for a shorter one](flipped-bit-in-the-archive-charges-twice.md)
+- [Four replicas lose payments with a zone](four-replicas-lose-payments-with-a-zone.md)
+- [A full store refused the calls that would have emptied it](full-store-cannot-send-what-would-empty-it.md)
+- [A nearly full store charged cards and did not book them](full-store-charges-and-does-not-book.md)
+- [A gateway showed a certificate that was not yet valid](gateway-shows-a-certificate-out-of-date.md)
+- [Go charges inside a transaction](go-charges-inside-a-transaction.md)
+- [Go flushes a reply inside a transaction](go-flushes-a-reply-inside-a-transaction.md)
+- [Go garbage fails every request](go-garbage-fails-every-request.md)
+- [Go ignored TZ](go-ignores-its-time-zone.md)
+- [Greedy requests dropped open payments](greedy-requests-drop-open-payments.md)
 - [guest-is-unarchived-while-one-archiver-is-lost](guest-is-unarchived-while-one-archiver-is-lost.md)
+- [A hanging merchant failed a bank's answers](hanging-merchant-fails-a-banks-answers.md)
+- [A held call charged a cancelled order](held-call-charges-a-cancelled-order.md)
+- [History misses files and answers](history-misses-files-and-answers.md)
+- [Hono redirected to the guest's name](hono-redirects-to-no-host.md)
+- [Javascript 500 keeps a payment](javascript-500-keeps-a-payment.md)
+- [JavaScript silently differed from Node](javascript-differs-from-node.md)
+- [JavaScript garbled a timer's name](javascript-garbles-a-timers-name.md)
+- [A JavaScript scan skipped a key that was written just ahead of it](javascript-scan-skips-a-key-ahead.md)
+- [A large result gave clients each other's replies](large-result-gives-clients-each-others-replies.md)
+- [leaders-death-amid-replace-leaves-no-guest](leaders-death-amid-replace-leaves-no-guest.md)
+- [A listening server lost a call's result](listening-server-loses-a-calls-result.md)
+- [Log file lets an upgrade empty a ledger](log-file-lets-an-upgrade-empty-a-ledger.md)
+- [A long host name failed a neighbour's payment](long-host-name-fails-a-neighbours-payment.md)
+- [A long queue made a guest unrestorable](long-queue-makes-a-guest-unrestorable.md)
+- [lost-archiver-strands-a-restore](lost-archiver-strands-a-restore.md)
+- [A lower limit on calls spoiled the archive](lower-open-calls-spoils-the-archive.md)
+- [A lowered quota spoiled the archive](lowered-quota-spoils-the-archive.md)
+- [`tercet machine` killed a gateway with an open payment](machine-kills-a-gateway-with-an-open-payment.md)
+- [One missing file stalled the whole copy in S3](missing-file-stalls-the-whole-s3-copy.md)
+- [Misspelt decision charges twice](misspelt-decision-charges-twice.md)
+- [Misspelt member opens a guest](misspelt-member-opens-a-guest.md)
+- [A move lost an origin that a former namesake had given up](move-drops-an-origin-of-a-former-namesake.md)
+- [Move throws away the last copy](move-throws-away-the-last-copy.md)
+- [A new guest pushed out the backups of a tenant's stopped one](namesake-deletes-a-tenants-backups.md)
+- [A guest that was deployed just after a rebuild was stopped with no archive](new-guest-after-a-rebuild-is-stopped-unarchived.md)
+- [A new namesake took a sibling's call again](new-namesake-takes-a-siblings-call-again.md)
+- [Nodes of a machine share one user](nodes-of-a-machine-share-one-user.md)
+- [An old folder overwrote its copy in S3](old-archiver-overwrites-its-s3-copy.md)
+- [An old etcd emptied a newer guest's archive](old-etcd-empties-a-newer-guests-archive.md)
+- [A stopped guest served again](old-etcd-revives-a-stopped-guest.md)
+- [An old or lost etcd let a revoked tenant or node back in](old-etcd-revives-a-tenants-withdrawn-token.md)
+- [Old program keeps a replaced secret](old-program-keeps-a-replaced-secret.md)
+- [Old rust program eats new timers](old-rust-program-eats-new-timers.md)
+- [One burst of uploads blocked all for good](one-burst-of-uploads-blocks-all-for-good.md)
+- [One upload got payments refused](one-upload-gets-payments-refused.md)
+- [Six gaps in the first record of withdrawals](open-namesake-opens-a-restored-ledger.md)
+- [Overdue timers fired in the order of their names](overdue-timers-fire-out-of-order.md)
+- [An overlap kept an old job running](overlap-keeps-an-old-job-running.md)
+- [Overlap waits for a long report](overlap-waits-for-a-long-report.md)
+- [A restore counted its quorum among other archivers than the gateway had](oversize-set-restores-without-its-charges.md)
+- [A partner's 429 freed a charged key](partners-429-frees-a-charged-key.md)
+- [A passed-on flood got its neighbour refused](passed-on-flood-refuses-its-neighbour.md)
+- [Pause crashes a scan](pause-crashes-a-scan.md)
+- [A pause timed out calls that were answered](pause-times-out-answered-calls.md)
+- [A planned move failed the requests at a slow bank](planned-move-fails-requests-at-a-slow-bank.md)
+- [A planned move lost approvals](planned-move-loses-approvals.md)
+- [A raised quota made a ledger unmountable](raised-quota-makes-a-ledger-unmountable.md)
+- [A stale ledger served, though an archiver knew better](rebuild-takes-two-stale-replicas-for-current.md)
+- [Recipe books two orders as one](recipe-books-two-orders-as-one.md)
+- [A redirect to unescaped UTF-8 was garbled](redirect-garbles-an-accent.md)
+- [refused-restore-halts-a-quarantined-guest](refused-restore-halts-a-quarantined-guest.md)
+- [refused-restore-halts-a-rebuilt-guest](refused-restore-halts-a-rebuilt-guest.md)
+- [Removed overlap stays and charges twice](removed-overlap-stays-and-charges-twice.md)
+- [A repeated roll left a machine drained](repeated-roll-leaves-a-machine-drained.md)
+- [replace-deletes-a-guest-it-cannot-start](replace-deletes-a-guest-it-cannot-start.md)
+- [replace-deletes-payments-of-absent-hosts](replace-deletes-payments-of-absent-hosts.md)
+- [A restart reordered answered requests](restart-reorders-answered-requests.md)
+- [A resting gateway neither served nor refused](resting-gateway-neither-serves-nor-refuses.md)
+- [A restore amid an overlap booked no charge](restore-amid-overlap-books-no-charge.md)
+- [Revoke destroys a guest](revoke-destroys-a-guest.md)
+- [A revoked token outlived an overlap](revoked-token-outlives-an-overlap.md)
+- [Roll charges open orders twice](roll-charges-open-orders-twice.md)
+- [Roll restarts the only new gateway](roll-restarts-the-only-new-gateway.md)
+- [A rotation shut out every client](rotation-shuts-out-every-client.md)
+- [Rust scan undoes its own writes](rust-scan-undoes-its-own-writes.md)
+- [Rust's timers got every upgrade refused](rust-timers-get-every-upgrade-refused.md)
+- [A second move lost open calls](second-move-loses-open-calls.md)
+- [Setting under a table opens a guest](setting-under-a-table-opens-a-guest.md)
+- [A stopping gateway dropped results that it had yet to hand over](sigterm-drops-results-not-yet-handed-over.md)
+- [A site's restore dropped a call to a sibling](site-restore-drops-a-call-to-a-sibling.md)
+- [A slow download blocked a connection's payments](slow-download-blocks-a-connections-payments.md)
+- [A slow guest shut nginx for all](slow-guest-shuts-nginx-for-all.md)
+- [A slow partner turned the clock back](slow-partner-turns-the-clock-back.md)
+- [A small guest's backup was refused](small-guests-backup-is-refused.md)
+- [Spare old controller charges twice](spare-old-controller-charges-twice.md)
+- [The status and a roll took a broken etcd for whole](status-hides-a-dead-etcd.md)
 - [stop-after-a-rebuild-skips-the-archive](stop-after-a-rebuild-skips-the-archive.md)
 - [stop-of-a-quarantined-guest-has-no-fence](stop-of-a-quarantined-guest-has-no-fence.md)
+- [A tenant was told to stop its guest](tenant-is-told-to-stop-its-guest.md)
+- [One tenant's builds filled every archiver](tenants-churn-fills-the-archivers.md)
+- [An undone upgrade killed an old program](undone-upgrade-kills-an-old-program.md)
+- [A webhook that no gateway would send was committed](unsendable-webhook-is-committed.md)
+- [A repeat with no signature got a signer's reply](unsigned-repeat-gets-a-signers-reply.md)
+- [A restore brought back a withdrawn token or secret](until-brings-a-withdrawn-token-back.md)
+- [`--until` went by one gateway's calendar](until-goes-to-the-wrong-moment.md)
+- [Upgrade drops a captures result](upgrade-drops-a-captures-result.md)
+- [An upgrade dropped a Go call that waited its turn](upgrade-drops-a-go-call-that-waits-its-turn.md)
+- [The guide restarted a missing unit](upgrade-guide-restarts-a-missing-unit.md)
+- [An upgrade still dropped a slow capture's result](upgrade-still-drops-a-slow-captures-result.md)
+- [A password in UTF-16 locked a backup](utf16-password-locks-a-backup.md)
+- [Waiting go transaction loses deposits](waiting-go-transaction-loses-deposits.md)
+- [Responses that waited for room filled a gateway](waiting-responses-filled-a-gateway.md)
+- [A waking gateway denied a restored guest](waking-gateway-denies-a-restored-guest.md)
+- [A webhook let an upgrade empty a ledger](webhook-lets-an-upgrade-empty-a-ledger.md)
+- [An archiver's wrong calendar deleted stopped guests](wrong-calendar-empties-an-archiver.md)
+- [A wrong calendar ended a fork's 423](wrong-calendar-ends-a-forks-423.md)
+- [Zones outage puts a quorum in one zone](zones-outage-puts-a-quorum-in-one-zone.md)
