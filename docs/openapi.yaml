@@ -120,6 +120,7 @@ paths:
       summary: Stop a guest, and delete all that it saved.
       operationId: stopGuest
       parameters: [{name: force, in: query, schema: {type: boolean}, description: Even if its archivers lack some of what it confirmed.}]
+      requestBody: {required: false, content: {application/json: {schema: {$ref: "#/components/schemas/Stop"}}}}
       tags: [controller]
       security: [operator: [], tenant: []]
       responses:
@@ -149,6 +150,7 @@ paths:
       summary: Stop a guest even if it is protected.
       operationId: stopProtectedGuest
       parameters: [{name: force, in: query, schema: {type: boolean}, description: Even if its archivers lack some of what it confirmed.}]
+      requestBody: {required: false, content: {application/json: {schema: {$ref: "#/components/schemas/Stop"}}}}
       tags: [controller]
       security: [operator: [], tenant: []]
       responses:
@@ -462,6 +464,7 @@ paths:
     put:
       summary: Refuse the guest's requests, and hold its calls and replies.
       operationId: beginReview
+      requestBody: {required: false, content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}}
       tags: [controller]
       security: [operator: [], tenant: []]
       responses:
@@ -470,6 +473,7 @@ paths:
     delete:
       summary: Let the guest serve, and send any call that is still held.
       operationId: endReview
+      requestBody: {required: false, content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}}
       tags: [controller]
       security: [operator: [], tenant: []]
       responses:
@@ -481,10 +485,22 @@ paths:
     put:
       summary: Refuse the guest's requests, and let its open work end.
       operationId: drainGuest
+      requestBody: {required: false, content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}}
       tags: [controller]
       security: [operator: [], tenant: []]
       responses:
         "204": {description: Done.}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/final-backups/{state}:
+    parameters: [{name: state, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: Whether a guest was stopped with that final_state.
+      operationId: findFinalBackup
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "204": {description: One was.}
         default: {$ref: "#/components/responses/Refusal"}
 
   /v1/guests/{guest}/accept-keys:
@@ -1469,6 +1485,17 @@ components:
       properties:
         url: {type: string}
         ticket: {type: string}
+
+    Hold:
+      type: object
+      properties:
+        holder: {type: string, maxLength: 64, description: "Any text. A drain takes the hold under it. The other verbs are refused if the guest has been held, released or changed since."}
+
+    Stop:
+      type: object
+      properties:
+        holder: {type: string, description: "As in Hold."}
+        final_state: {type: string, description: "The SHA-256, in hex, of the state in a backup that lacks nothing."}
 
     HeldCalls:
       type: object

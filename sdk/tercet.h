@@ -199,6 +199,34 @@ static inline int64_t tercet_call(tercet_text method, tercet_text url, tercet_te
                           body.data, body.size, timeout_ns);
 }
 
+#ifdef __wasi__
+// These take the place of libc's, whose generator is in memory and repeats itself after a restore.
+__attribute__((import_module("wasi_snapshot_preview1"), import_name("random_get"))) int32_t
+tercet_host_random(void* bytes, size_t size);
+
+__attribute__((weak)) void arc4random_buf(void* bytes, size_t size) {
+  const size_t most = 1 << 20;
+  for (size_t done = 0; done < size; done += most) {
+    if (tercet_host_random((char*)bytes + done, size - done < most ? size - done : most) != 0)
+      abort();
+  }
+}
+
+__attribute__((weak)) uint32_t arc4random(void) {
+  uint32_t drawn;
+  arc4random_buf(&drawn, sizeof drawn);
+  return drawn;
+}
+
+__attribute__((weak)) uint32_t arc4random_uniform(uint32_t bound) {
+  if (bound < 2) return 0;
+  const uint32_t whole_rounds = UINT32_MAX - UINT32_MAX % bound;
+  uint32_t drawn = arc4random();
+  while (drawn >= whole_rounds) drawn = arc4random();
+  return drawn % bound;
+}
+#endif
+
 #ifdef __cplusplus
 }
 #endif

@@ -9,6 +9,7 @@ GUESTS += ledger-sqlite
 GUESTS += ledger-hono ledger-js javascript conformance hoarder notifier notifier-rust starting stripe teller
 GUESTS += crypto-c crypto-go crypto-js crypto-rust tokens-go tokens-js
 GUESTS += json-go json-js scans-go scans-js scans-rust
+GUESTS += dice dice-c dice-go
 GUESTS += acquirer-go acquirer-ts fraud-rust
 
 .PHONY: all always
@@ -33,7 +34,7 @@ $(OUT)/ledger-go-%.wasm: always | $(OUT)
 	cd ledger-go && $(GO_BUILD) -tags $* -o $@ .
 $(OUT)/sdk-go.wasm $(OUT)/stock-go.wasm: $(OUT)/%-go.wasm: always | $(OUT)
 	cd $(TESTS)/servers && $(GO_BUILD) -tags $* -o $@ .
-$(OUT)/hoarder-go.wasm $(OUT)/jobs-go.wasm $(OUT)/notifier-go.wasm $(OUT)/teller-go.wasm: $(OUT)/%-go.wasm: always | $(OUT)
+$(OUT)/dice-go.wasm $(OUT)/hoarder-go.wasm $(OUT)/jobs-go.wasm $(OUT)/notifier-go.wasm $(OUT)/teller-go.wasm: $(OUT)/%-go.wasm: always | $(OUT)
 	cd $(TESTS)/servers && $(GO_BUILD) -o $@ ./$*
 
 # Debian's compiler and Debian's crates, so nothing is fetched.
@@ -72,6 +73,8 @@ $(OUT)/sqlite3.o: $(OUT)/sqlite3.c
 $(OUT)/ledger-sqlite.wasm: $(wildcard ledger-sqlite/*) ../common/json_reader.c $(OUT)/sqlite3.o
 	$(CLANG) -Wall -Wextra -Werror -funsigned-char -isystem $(OUT) -I.. -I$(ROOT)/sdk \
 	  $(filter-out %.h,$^) -Wl,--stack-first,-z,stack-size=1048576,--strip-debug -o $@
+$(OUT)/dice-c.wasm: $(TESTS)/servers/dice.c $(ROOT)/sdk/tercet.h | $(OUT)
+	$(CLANG) -Wall -Wextra -Werror -I$(ROOT)/sdk $< -o $@
 $(OUT)/crypto-c.wasm: $(TESTS)/crypto/signer.c $(wildcard $(ROOT)/sdk/*.h) | $(OUT)
 	$(CLANG) -Wall -Wextra -Werror -I$(ROOT)/sdk $< -o $@
 
@@ -85,7 +88,7 @@ $(OUT)/javascript.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) $(TESTS)/javascript/guest.js $@
 $(OUT)/conformance.wasm: $(OUT)/javascript.wasm
 	$(JS_BUILD) $(TESTS)/javascript/conformance/guest.js $@
-$(OUT)/hoarder.wasm $(OUT)/notifier.wasm $(OUT)/starting.wasm $(OUT)/stripe.wasm $(OUT)/teller.wasm: $(OUT)/%.wasm: $(OUT)/javascript.wasm
+$(OUT)/dice.wasm $(OUT)/hoarder.wasm $(OUT)/notifier.wasm $(OUT)/starting.wasm $(OUT)/stripe.wasm $(OUT)/teller.wasm: $(OUT)/%.wasm: $(OUT)/javascript.wasm
 	$(JS_BUILD) $(TESTS)/javascript/$*.js $@
 $(OUT)/ledger-js.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) ../ledger-js/index.js $@

@@ -7,23 +7,6 @@ from notifier_cases import Merchant
 from open_bugs import demand, open_bug
 
 
-class Commands(ClusterTest):
-    @open_bug
-    def test_a_guest_with_all_the_secrets_that_fit_is_restored(self):
-        cluster = self.start(hosts=3, archivers=1)
-        file = cluster.folder / "secret"
-        file.write_text("k" * 100)
-        cluster.deploy("shop", "payments", *(f"--secret=merchant-{n:03}={file}" for n in range(195)))
-        for number in range(195, 250):
-            done = cluster.run("secret", "set", "shop", f"merchant-{number}", file, check=False)
-            if done.returncode:
-                break
-        self.assertRefused(done, "24 KiB")
-        cluster.run("stop", "shop", "--yes")
-        done = cluster.run("restore", "shop", "--from-archive", check=False)
-        demand("24 KiB" not in done.stderr, done.stderr)
-
-
 class Calls(ClusterTest):
     def setUp(self):
         self.merchant = self.enterContext(Merchant())

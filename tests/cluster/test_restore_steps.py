@@ -1,8 +1,11 @@
 """A restore from the archive that is refused changes nothing, and one that has begun is finished."""
 
+import json
+import shutil
+
 import faults
-from harness import wait_until, wasm
-from tills import TillTest
+from harness import fresh_key, request, wait_until, wasm
+from tills import PAYMENT, TillTest
 
 REPLACE = ("restore", "till", "--from-archive", "--replace")
 
@@ -39,6 +42,20 @@ class Refusals(TillTest):
             self.assertRefused(cluster.run(*REPLACE, check=False), "was not stopped", "--force")
         self.assertEqual(self.pay(), 3)
 
+    def test_a_refused_stop_leaves_the_gateway_its_log(self):
+        cluster = self.start(hosts=3, machines=6, archivers=1)
+        url = cluster.deploy("till")
+        self.assertEqual(self.pay(), 1)
+        cluster.kill("h3", "a1")
+        self.assertEqual(request("POST", url + "/transfer", PAYMENT, fresh_key() | {"Prefer": "respond-async"}).status, 202)
+        cluster.kill("h1", "h2")
+        for host in ("h1", "h2"):
+            shutil.rmtree(cluster.folder / "hosts" / host)
+        wait_until("no replica votes", lambda: all(each["state"] == "down" for each in cluster.guest("till")["replicas"]))
+        self.assertRefused(cluster.run("stop", "till", "--yes", check=False), "was not stopped")
+        cluster.up(hosts=6)
+        self.assertEqual(self.pay(), 3)
+
     def test_a_tenant_does_not_regain_an_origin_that_the_operator_has_withdrawn(self):
         cluster = self.start(hosts=3, archivers=1)
         cluster.run("deploy", "till", wasm("payments"), "--tenant=ann", "--allow-call", self.bank.origin)
@@ -61,6 +78,12 @@ class Commits(TillTest):
         wait_until("its record is gone", lambda: not self.etcd().items("/tercet/state/restores/"))
 
     def test_the_next_leader_replays_again_if_the_archiver_with_the_state_is_lost(self):
+        self.lose_the_leader_and_the_state(comes_back_empty=False)
+
+    def test_the_restore_is_replayed_again_if_that_archiver_comes_back_empty(self):
+        self.lose_the_leader_and_the_state(comes_back_empty=True)
+
+    def lose_the_leader_and_the_state(self, comes_back_empty):
         cluster = self.start(hosts=3, archivers=3, controllers=2)
         cluster.deploy("till")
         self.assertEqual(self.pay(), 1)
@@ -74,6 +97,52 @@ class Commits(TillTest):
         wait_until("etcd lists the successor", lambda: self.etcd().items("/tercet/state/routes/guests/"))
         [state] = set(cluster.folder.glob("archive/*/blob-*")) - blobs
         cluster.kill(state.parent.name, leader)
+        if comes_back_empty:
+            shutil.rmtree(state.parent)
+            cluster.up()
         for archiver in set(cluster.ids("a")) - cluster.ended:
             cluster.admin(archiver, "PUT", "/v1/fault", {})
+        self.assertEqual(self.pay(), 2)
+
+
+class Records(TillTest):
+    """A leader finds the record of a restore that has been committed."""
+
+    def leave_record(self, is_held, **members):
+        cluster = self.start(hosts=3, archivers=1)
+        cluster.deploy("till", "payments", "--retention-hours=1")
+        self.assertEqual(self.pay(), 1)
+        self.await_archived()
+        original, key = cluster.guest("till")["id"], "/tercet/state/routes/guests/till"
+        cluster.kill("c1")
+        guest = json.loads(self.etcd().items(key)[key][0])
+        fence = guest["assignment"]["epoch"] + 1
+        guest["assignment"] |= {"epoch": fence + (not is_held), "gateway_incarnation": 0,
+                                "version": guest["assignment"]["version"] + 1}
+        self.assertTrue(self.etcd().write(key, guest))
+        record = {"format": guest["format"], "succession": original, "generation": 1, "original": original, "fence": fence}
+        self.assertTrue(self.etcd().write("/tercet/state/restores/till", record | members))
+        return original
+
+    def test_it_has_lapsed_if_an_older_leader_let_the_original_serve_again(self):
+        original = self.leave_record(is_held=False)
+        self.cluster.up()
+        wait_until("the record is gone", lambda: not self.etcd().items("/tercet/state/restores/"))
+        self.assertEqual((self.pay(), self.cluster.guest("till")["id"]), (2, original))
+
+    def test_the_original_serves_on_if_the_archive_is_lost(self):
+        self.leave_record(is_held=True)
+        self.cluster.kill("a1")
+        shutil.rmtree(self.cluster.folder / "archive/a1")
+        self.cluster.up()
+        self.assertEqual(self.pay(), 2)
+
+    def test_a_damaged_one_keeps_the_original_held_and_a_stop_asks_the_archive_again(self):
+        self.leave_record(is_held=True, generation="damaged")
+        self.cluster.up()
+        self.cluster.kill("a1")
+        self.assertRefused(self.cluster.run("stop", "till", "--yes", check=False), "was not stopped")
+        self.assertEqual(self.cluster.guest("till")["state"], "recovering")
+        self.cluster.up()
+        self.cluster.run(*REPLACE)
         self.assertEqual(self.pay(), 2)

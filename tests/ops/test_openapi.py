@@ -54,7 +54,9 @@ class Description(ClusterTest):
     def call(self, name, status, body=None, **options):
         """Fails unless the reply has that status, and both it and the request are as described."""
         operation = OPERATIONS[name]
-        if schema := operation.get("requestBody", {}).get("content", {}).get("application/json"):
+        described_body = operation.get("requestBody", {})
+        schema = described_body.get("content", {}).get("application/json")
+        if schema and (body is not None or described_body.get("required", True)):
             validate(body, schema["schema"])
         reply = self.send(name, body, **options)
         self.assertEqual(reply.status, status, f"{name}: {reply.body}")
@@ -124,6 +126,7 @@ class Description(ClusterTest):
         self.call("getGuest", 404, guest="none")
         self.call("findLeader", 204)
         self.call("acceptKeys", 204, guest="shop")
+        self.call("findFinalBackup", 404, state="0" * 64)
         self.call("drainGuest", 204, guest="shop")
         self.call("beginReview", 204, guest="shop")
         self.call("decideCall", 409, {"calls": [{"number": 1, "status": 200, "body": ""}], "first_sendings": []}, guest="shop")

@@ -8,12 +8,8 @@ namespace {
 
 constexpr Duration kPatience = 40s;
 
-struct Backup {
-  GuestSpec spec;
-  std::shared_ptr<const Bytes> state;
-};
+}  // namespace
 
-// It asks as a controller's BackupJob does, which needs HTTP and so is not simulated.
 Backup back_up(Simulation& run, GuestId guest) {
   struct Progress {
     Index at_least = 0;
@@ -45,6 +41,8 @@ Backup back_up(Simulation& run, GuestId guest) {
   });
   return *progress->backup;
 }
+
+namespace {
 
 std::optional<GuestId> find_copy(const Simulation& run) {
   for (const auto& [guest, record] : run.census.guests()) {

@@ -2,7 +2,17 @@
 
 #include <cstdint>
 
+#include "sim/simulation.h"
+
 namespace tercet::sim {
+
+struct Backup {
+  GuestSpec spec;
+  std::shared_ptr<const Bytes> state;
+};
+
+// It asks as a controller's BackupJob does, which needs HTTP and so is not simulated.
+Backup back_up(Simulation& run, GuestId guest);
 
 // A guest is backed up under load and restored beside itself, with faults during both. The copy
 // must have all that was acknowledged before the backup began, and then keep every promise.

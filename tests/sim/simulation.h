@@ -40,6 +40,7 @@ class Simulation {
   Simulation(uint64_t seed, bool tracing, const Setup& setup);
 
   const Timing& timing() const { return spec_.timing; }
+  const Bytes& module() const { return module_; }
 
   void pass(Duration duration);
   // It is a violation if `condition` does not come to hold.

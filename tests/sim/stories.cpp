@@ -28,6 +28,7 @@
 #include "sim/notifier_story.h"
 #include "sim/parking_story.h"
 #include "sim/restores_story.h"
+#include "sim/rival_commands.h"
 #include "sim/rot_stories.h"
 #include "sim/scenes.h"
 #include "sim/schedule_stories.h"
@@ -733,6 +734,7 @@ constexpr std::array kStories = {
     Story{"fork-reviewed", 0, fork_is_reviewed},
     Story{"original-cut-off", 0, original_is_cut_off},
     Story{"restores-race", 0, restores_race},
+    Story{"rival-commands", 0, rival_commands},
     Story{"stop-and-restore", 0, stops_lose_nothing},
     Story{"one-archiver-lost", 0, one_archiver_is_lost},
     Story{"archive-rots", 0, archive_rots},

@@ -64,6 +64,8 @@ const oldestTested, newestTested = 22, 26
 var testedReleases = []patch{
 	{"encoding/json", "json_*.go", []string{"Unmarshal", "(dec *Decoder) Decode", "(e *encodeState) reflectValue"}},
 	{"runtime", "runtime.go", []string{"bgsweep", "mallocgc"}},
+	{"math/rand", "rand*_v1*.go", []string{"(*runtimeSource) Int63", "(*runtimeSource) Uint64", "(fs *runtimeSource) read"}},
+	{"math/rand/v2", "rand*_v2.go", []string{"(runtimeSource) Uint64"}},
 }
 
 func isAtLeast(release int) bool {
@@ -93,7 +95,7 @@ func (one patch) apply() map[string]string {
 	}
 	for _, declaration := range one.renamed {
 		if !rename(folder, declaration, texts) {
-			log.Printf("%s stays slow, since this release of Go has no func %s there", one.folder, declaration)
+			log.Printf("%s stays as it is, since this release of Go has no func %s there", one.folder, declaration)
 			return nil
 		}
 	}

@@ -1,6 +1,16 @@
 // Randomness, from the guest's secret seed.
 import { randomBytes } from "./crypto_keys.js";
+import { native } from "./native.js";
 import { subtle } from "./subtle.js";
+
+// QuickJS's own generator is in memory, so it would repeat itself after a restore.
+const words = new Uint32Array(2), { buffer } = words;
+Math.random = {
+  random() {
+    native.fillRandomly(buffer);
+    return ((words[0] >>> 11) * 2 ** 32 + words[1]) / 2 ** 53;
+  },
+}.random;
 
 export const crypto = {
   subtle,

@@ -27,7 +27,8 @@ Archiver::Archiver(cluster::Context context, std::string id, std::unique_ptr<Arc
                   feeds_.report_soon(succession);
                 }),
       feeds_({context_.loop, *store_, modules_, options_.snapshots, cold_, verifier_},
-             context_.network, context_.log),
+             context_.network, context_.log,
+             [this](const GuestSpec& spec) { site_->on_fed(spec); }),
       replays_(context_.loop, *store_, cold_, options_.replay, options_.replays_at_once) {}
 
 Result<std::unique_ptr<Archiver>> Archiver::open(cluster::Context context,
@@ -119,7 +120,8 @@ bool Archiver::greet(Connections::iterator connection, const ArchiverHello& hell
               connection->heartbeat.reset();
               connection->link->send(encode(replayed));
             };
-            replays_.add(asked, connection->lifetime.observe(), connection->lifetime.guard(send));
+            replays_.add(asked, site_->latest_calendar(), connection->lifetime.observe(),
+                         connection->lifetime.guard(send));
           },
           [](const auto&) {},
       },
@@ -205,8 +207,11 @@ AskSuccessions::Answer Archiver::find_successions(const AskSuccessions& asked) c
   AskSuccessions::Answer found;
   for (const auto& [id, succession] : store_->catalog().successions()) {
     if (succession.runs.empty() || succession.runs.back().spec.name != asked.name) continue;
-    found.emplace_back(summarize(succession)).has_the_time =
-        asked.until && store_->catalog().range_through(succession, *asked.until);
+    SuccessionSummary& summary = found.emplace_back(summarize(succession));
+    const auto range =
+        asked.until ? store_->catalog().range_through(succession, *asked.until) : std::nullopt;
+    summary.has_the_time = range.has_value();
+    if (range) summary.replayable = range->end;
   }
   return found;
 }

@@ -105,6 +105,7 @@ void FeedServer::open(GatewayFeeds& gateway, Epoch epoch, OpenFeed opened) {
     TERCET_PROBE("archiver: had two links from one gateway");
     close(*rival->second.gateway);
   }
+  on_fed_(opened.spec);
   sessions_[id] = {&gateway,
                    std::make_unique<LogFollower>(parts_, epoch, std::move(opened),
                                                  [this, id] { report_soon(id); }),

@@ -18,8 +18,9 @@ class FeedServer {
   };
 
   FeedServer(const LogFollower::Dependencies& parts, Network& network,
-             std::function<void(const std::string&)> warn)
-      : parts_(parts), network_(network), warn_(std::move(warn)) {}
+             std::function<void(const std::string&)> warn,
+             std::function<void(const GuestSpec&)> on_fed)
+      : parts_(parts), network_(network), warn_(std::move(warn)), on_fed_(std::move(on_fed)) {}
 
   // After its ArchiverHello.
   void adopt(std::unique_ptr<Link> link);
@@ -84,6 +85,7 @@ class FeedServer {
   const LogFollower::Dependencies parts_;
   Network& network_;
   const std::function<void(const std::string&)> warn_;
+  const std::function<void(const GuestSpec&)> on_fed_;
   std::list<GatewayFeeds> gateways_;
   std::map<GuestId, Session> sessions_;  // These are all by succession.
   std::map<GuestId, Fetch> fetches_;

@@ -77,8 +77,8 @@ ReplayFiles files_to_replay(const Catalog& catalog, const ReplayRange& range) {
   return files;
 }
 
-void ReplayQueue::add(const AskReplay& asked, std::weak_ptr<char> asker, Done done) {
-  waiting_.push_back({asked, std::move(asker), std::move(done)});
+void ReplayQueue::add(const AskReplay& asked, WallTime now, std::weak_ptr<char> asker, Done done) {
+  waiting_.push_back({asked, now - loop_.wall_time(), std::move(asker), std::move(done)});
   start_next();
 }
 
@@ -87,8 +87,11 @@ Result<ReplayRange> ReplayQueue::find_range(const AskReplay& asked) const {
   const Succession* succession = catalog.find(asked.succession);
   if (!succession) return fail("it has nothing of that guest");
   if (asked.until) {
-    if (const auto range = catalog.range_through(*succession, *asked.until)) return *range;
-    return fail("it does not have the guest as of that time");
+    const auto range = catalog.range_through(*succession, *asked.until);
+    if (!range) return fail("it does not have the guest as of that time");
+    if (*asked.until > range->run->ends_at() && range->end < asked.at_least)
+      return fail("its log ends before that time, and it may have missed the rest");
+    return *range;
   }
   const auto range = catalog.best_range(*succession);
   if (!range || range->end < asked.at_least) return fail("it lacks the end of the guest's log");
@@ -106,7 +109,8 @@ void ReplayQueue::start_next() {
       start_next();
     };
     const auto range = find_range(next.asked);
-    const Task task = lifetime_.guard([this, asked = next.asked, done] { start(asked, done); });
+    const Task task = lifetime_.guard(
+        [this, asked = next.asked, lag = next.calendar_lag, done] { start(asked, lag, done); });
     // A replay reads only closed files.
     if (!range || !range->base->why_pages_are_lost.empty()) {
       loop_.defer(task);
@@ -118,7 +122,7 @@ void ReplayQueue::start_next() {
   }
 }
 
-void ReplayQueue::start(const AskReplay& asked, const Done& done) {
+void ReplayQueue::start(const AskReplay& asked, Duration calendar_lag, const Done& done) {
   const Result<ReplayRange> range = find_range(asked);
   if (!range) return done({range.error().message});
   if (!range->base->why_pages_are_lost.empty()) return done({range->base->why_pages_are_lost});
@@ -127,7 +131,7 @@ void ReplayQueue::start(const AskReplay& asked, const Done& done) {
   };
   ReplayOrder order{range->base->spec, range->base->checkpoint, range->end.index};
   if (asked.until) order.until = virtual_time(*asked.until);
-  order.resends_from = virtual_time(loop_.wall_time() - kOldestResentCall);
+  order.resends_from = virtual_time(loop_.wall_time() + calendar_lag - kOldestResentCall);
 
   std::optional<ColdReplayFiles> cold_files;
   cold::SharedVersion cold_base;

@@ -20,19 +20,20 @@ class ReplayQueue {
   ReplayQueue(Loop& loop, ArchiveStore& store, ColdArchive& cold, Replay replay, size_t at_once)
       : loop_(loop), store_(store), cold_(cold), replay_(std::move(replay)), at_once_(at_once) {}
 
-  // It is dropped if `asker` ends before its turn.
-  void add(const AskReplay& asked, std::weak_ptr<char> asker, Done done);
+  // It is dropped if `asker` ends before its turn. The age of open calls goes by `now`.
+  void add(const AskReplay& asked, WallTime now, std::weak_ptr<char> asker, Done done);
 
  private:
   struct Waiting {
     AskReplay asked;
+    Duration calendar_lag{};  // Of this machine.
     std::weak_ptr<char> asker;
     Done done;
   };
 
   Result<ReplayRange> find_range(const AskReplay& asked) const;
   void start_next();
-  void start(const AskReplay& asked, const Done& done);
+  void start(const AskReplay& asked, Duration calendar_lag, const Done& done);
 
   Loop& loop_;
   ArchiveStore& store_;

@@ -1,6 +1,7 @@
 #include "archiver/core/site_watcher.h"
 
 #include "archiver/store/sealed_file.h"
+#include "cluster/archive/site_list.h"
 #include "cluster/membership/module_fetcher.h"
 #include "cluster/membership/uplink.h"
 #include "cluster/records/keys.h"
@@ -70,6 +71,8 @@ void SiteWatcher::follow(const std::vector<Store::Item>& changes) {
     }
     has_changed |= item.key == keys::kSite || cluster::LastingRecords::covers(item.key) ||
                    item.key.starts_with(keys::kQuotas) || item.key.starts_with(keys::kSpecs);
+    has_changed |=
+        item.key.starts_with(keys::kRestoredSites) || (has_unseen_ && item.key == keys::kPulse);
     if (!item.key.starts_with(keys::kSpecs)) continue;
     const std::string name = item.key.substr(keys::kSpecs.size());
     if (!item.value) {
@@ -83,7 +86,47 @@ void SiteWatcher::follow(const std::vector<Store::Item>& changes) {
     }
   }
   // At once: a new guest may reply within milliseconds.
-  if (has_changed) record_site();
+  if (!has_changed) return;
+  record_site();
+  strike_taken_over();
+}
+
+cluster::PulseRecord SiteWatcher::pulse() const {
+  return cluster::parse_record<cluster::PulseRecord>(mirror_.get(keys::kPulse).value.value_or(""))
+      .value_or(cluster::PulseRecord{});
+}
+
+WallTime SiteWatcher::latest_calendar() const {
+  return std::max(context_.loop.wall_time(), pulse().calendar);
+}
+
+void SiteWatcher::on_fed(const GuestSpec& spec) {
+  const SiteRecords::Guest guest{spec.name, succession_of(spec)};
+  const SiteRecords* present = nullptr;
+  for (const auto& [id, each] : store_.catalog().sites()) {
+    if (std::ranges::count(each.guests, guest) > 0) return;
+    // It may have started again since it last reached etcd.
+    if (site().empty() ? !present || each.written > present->written : id == site())
+      present = &each;
+  }
+  if (!present) return;
+  WatchProgress progress = WatchProgress::of(*present);
+  if (spec.id <= std::max(progress.last_seen, pulse().last_guest)) return;
+  progress.unseen.push_back({spec.id, guest});
+  has_unseen_ = true;
+  SiteRecords amended = *present;
+  std::move(progress).store_in(amended);
+  store_.record(std::move(amended));
+}
+
+// This archiver was away while those guests were listed here.
+void SiteWatcher::strike_taken_over() {
+  for (SiteRecords& former : former_sites()) {
+    const auto is_taken = [&](const SiteRecords::Guest& guest) {
+      return mirror_.get(keys::taken_over(former.site, guest.succession)).value.has_value();
+    };
+    if (std::erase_if(former.guests, is_taken) > 0) store_.record(std::move(former));
+  }
 }
 
 // Settings come from the guest's gateway. But a token can be withdrawn while it has none.
@@ -131,6 +174,15 @@ void SiteWatcher::record_site() {
     const auto known = std::ranges::find(before->second.guests, name, &SiteRecords::Guest::name);
     if (known != before->second.guests.end()) now.guests.back() = *known;
   }
+  for (const Store::Item& item : mirror_.under(keys::kRestoredSites)) {
+    if (item.key.find('/', keys::kRestoredSites.size()) != std::string::npos)
+      now.records.push_back({item.key});
+  }
+  WatchProgress progress =
+      before == sites.end() ? WatchProgress{} : WatchProgress::of(before->second);
+  progress.last_seen = pulse().last_guest;
+  has_unseen_ = !progress.unseen.empty();
+  std::move(progress).store_in(now);
   if (before == sites.end() || before->second.records != now.records ||
       before->second.guests != now.guests) {
     store_.record(std::move(now));

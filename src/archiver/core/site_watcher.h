@@ -22,6 +22,10 @@ class SiteWatcher {
               Seal seal);
 
   bool is_registered() const;
+  // Call it before any of that guest's log is confirmed. See WatchProgress.
+  void on_fed(const GuestSpec& spec);
+  // The later of this machine's and the leader's.
+  WallTime latest_calendar() const;
   std::vector<SiteRecords> former_sites() const;
   // Whether etcd gives that host a replica of a guest with this origin.
   bool starts_from(const HostId& host, const std::string& blob) const;
@@ -39,6 +43,8 @@ class SiteWatcher {
   void follow_lasting(const std::vector<Store::Item>& changes);
   void remember();
   void record_site();
+  void strike_taken_over();
+  cluster::PulseRecord pulse() const;
   void record_token(const GuestSpec& listed);
   std::string site() const;
 
@@ -48,6 +54,7 @@ class SiteWatcher {
   ArchiveStore& store_;
   const Seal seal_;
   std::map<std::string, ListedGuest> guests_;
+  bool has_unseen_ = false;
   cluster::Mirror mirror_;
   cluster::LastingRecords lasting_{context_, mirror_};
   cluster::LineageMemory lineages_;

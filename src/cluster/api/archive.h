@@ -25,6 +25,20 @@ struct ArchiveRestoreRequest {
   TERCET_FIELDS(succession, replace, force, until)
 };
 
+// The steps of one `tercet stop --backup` name one `holder`, which the command draws.
+struct HoldRequest {
+  static constexpr bool kIsOptional = true;
+  static constexpr size_t kLongestHolder = 64;
+
+  std::string holder;
+  TERCET_FIELDS(holder)
+};
+
+struct StopRequest : HoldRequest {
+  std::string final_state;  // The SHA-256, in hex, of the state of a backup that lacks nothing.
+  TERCET_FIELDS(holder, final_state)
+};
+
 // Of a cluster that was lost, and not yet restored in this one.
 struct ArchivedGuestView {
   std::string name;

@@ -46,8 +46,8 @@ constexpr ApiVerb<Bytes, GuestView> kDeploy{{"POST", "/v1/guests", kTenantsToo, 
 constexpr ApiVerb<Bytes, GuestView> kUpgrade{
     {"POST", "/v1/guests/*/upgrade", kTenantsToo, kUpload}};
 constexpr ApiVerb<NoBody, GuestView> kGuest{{"GET", "/v1/guests/*", kTenantsToo}};
-constexpr ApiVerb<NoBody> kStop{{"DELETE", "/v1/guests/*", kTenantsToo}};
-constexpr ApiVerb<NoBody> kStopProtected{{"DELETE", "/v1/protected-guests/*", kTenantsToo}};
+constexpr ApiVerb<StopRequest> kStop{{"DELETE", "/v1/guests/*", kTenantsToo}};
+constexpr ApiVerb<StopRequest> kStopProtected{{"DELETE", "/v1/protected-guests/*", kTenantsToo}};
 constexpr ApiVerb<NoBody, List<LogEntry>> kLogs{{"GET", "/v1/guests/*/logs", kTenantsToo}};
 constexpr ApiVerb<NoBody, UsageView> kUsage{{"GET", "/v1/guests/*/usage", kTenantsToo}};
 constexpr ApiVerb<NoBody, Bytes> kGuestMetrics{{"GET", "/v1/guests/*/metrics", kTenantsToo}};
@@ -63,6 +63,7 @@ constexpr ApiVerb<NoBody, Bytes> kDownloadPiece{{"GET", "/v1/downloads/*", kTena
 constexpr ApiVerb<Bytes> kUploadPiece{{"PUT", "/v1/uploads/*", kTenantsToo, kUpload}};
 constexpr ApiVerb<Bytes, GuestView> kRestore{
     {"POST", "/v1/uploads/*/restore", kTenantsToo, kUpload}};
+constexpr ApiVerb<NoBody> kFinalBackup{{"GET", "/v1/final-backups/*", kTenantsToo}};
 
 // The archive
 constexpr ApiVerb<ArchiveRestoreRequest, GuestView> kRestoreFromArchive{
@@ -72,9 +73,9 @@ constexpr ApiVerb<NoBody, FileTicket> kFileTicket{{"GET", "/v1/guests/*/file-tic
 constexpr ApiVerb<NoBody, HeldCallsView> kHeldCalls{{"GET", "/v1/guests/*/calls", kTenantsToo}};
 constexpr ApiVerb<CallDecisions, HeldCallsView> kDecideCall{
     {"POST", "/v1/guests/*/calls", kTenantsToo}};
-constexpr ApiVerb<NoBody> kBeginReview{{"PUT", "/v1/guests/*/review", kTenantsToo}};
-constexpr ApiVerb<NoBody> kEndReview{{"DELETE", "/v1/guests/*/review", kTenantsToo}};
-constexpr ApiVerb<NoBody> kDrainGuest{{"PUT", "/v1/guests/*/drain", kTenantsToo}};
+constexpr ApiVerb<HoldRequest> kBeginReview{{"PUT", "/v1/guests/*/review", kTenantsToo}};
+constexpr ApiVerb<HoldRequest> kEndReview{{"DELETE", "/v1/guests/*/review", kTenantsToo}};
+constexpr ApiVerb<HoldRequest> kDrainGuest{{"PUT", "/v1/guests/*/drain", kTenantsToo}};
 constexpr ApiVerb<NoBody> kAcceptKeys{{"POST", "/v1/guests/*/accept-keys", kTenantsToo}};
 
 // Operating

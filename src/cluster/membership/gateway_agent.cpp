@@ -95,7 +95,8 @@ void GatewayAgent::report_all() {
 }
 
 bool GatewayAgent::are_all_listed() const {
-  return mirror_.get(keys::kAllListed).value.has_value() && unreadable_.empty();
+  return mirror_.get(keys::kAllListed).value && !mirror_.get(keys::kRestoringSite).value &&
+         unreadable_.empty();
 }
 
 GatewayAgent::Route GatewayAgent::find(std::string_view name) const {

@@ -114,6 +114,7 @@ void Uplink::follow_controllers() {
             .on_break = [this] { timer_->set(context_.loop.now() + kReconnect); }});
     links_[incarnation]->beat(heartbeat());
   }
+  report_calendar();
   context_.on_controllers(std::move(addresses));
 }
 
@@ -132,9 +133,16 @@ void Uplink::beat() {
     controllers_.refresh();
   }
   complain_of_a_late_leader();
+  if (beats_++ % (heartbeat_period(Role::kHost) / period) == 0) report_calendar();
   const Heartbeat next = heartbeat();
   for (const auto& [incarnation, link] : links_) link->beat(next);
   if (!accepted()) accepted_in_ = 0;
+}
+
+void Uplink::report_calendar() {
+  if (!format_rules::reports_calendars(cluster_format_)) return;
+  for (const auto& [incarnation, link] : links_)
+    link->send(CalendarReading{context_.loop.wall_time()});
 }
 
 void Uplink::complain_of_a_late_leader() {
@@ -158,7 +166,7 @@ void Uplink::receive(uint64_t from, const FromController& message) {
 void Uplink::hear(const Echo& echo) {
   const uint8_t format = cluster_format_from(echo.format);
   if (!context_.check_format(format)) return;
-  cluster_format_ = Format{format};
+  if (std::exchange(cluster_format_, Format{format}) != Format{format}) report_calendar();
   beats_without_leader_ = 0;
   context_.on_leader(leader()->address(), echo.term);
   if (echo.behind) followed_.refresh();

@@ -83,6 +83,7 @@ class Uplink {
   void follow_controllers();
   Heartbeat heartbeat() const;
   void beat();
+  void report_calendar();
   void complain_of_a_late_leader();
   ControllerLink* leader() const;
   void receive(uint64_t from, const FromController& message);
@@ -98,6 +99,7 @@ class Uplink {
   bool leaving_ = false;
   Format cluster_format_ = kOldestFormat;
   int beats_without_leader_ = 0;
+  int64_t beats_ = 0;
   std::map<uint64_t, std::unique_ptr<ControllerLink>> links_;  // By the controller's incarnation.
   Mirror controllers_;
   std::unique_ptr<Timer> timer_;

@@ -26,6 +26,11 @@ inline const std::string kDrains = kState + "drains/";
 inline const std::string kArchivers = kState + "archivers/";
 inline const std::string kSite = kState + "site";  // See archiver/core/site_watcher.h.
 inline const std::string kRestoredSites = kState + "restored-sites/";
+// That site's guest has come back in this one, so an archiver that still lists it there is wrong.
+inline std::string taken_over(const std::string& site, GuestId succession) {
+  return fmt::format("{}{}/{}", kRestoredSites, site, succession);
+}
+inline const std::string kFinalBackups = kState + "final-backups/";
 inline const std::string kRestores = kState + "restores/";
 inline const std::string kModules = kState + "modules/";
 inline const std::string kKept = kState + "kept/";  // Each host writes its own.
@@ -57,6 +62,8 @@ inline const std::string kSpecs = kRoutes + "specs/";  // By the same names.
 // Until it is there, this etcd may be the successor of a lost one, whose guests are still to come
 // back. See Rebuilder.
 inline const std::string kAllListed = kRoutes + "all-listed";
+// While it is there, guests of a lost site are still to come back. See SiteRestorer.
+inline const std::string kRestoringSite = kRoutes + "restoring-site";
 
 // Where each kind of node registers.
 inline const std::pair<Role, std::string> kRegisters[] = {

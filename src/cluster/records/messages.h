@@ -68,6 +68,13 @@ struct Heartbeat {
   TERCET_FIELDS(revision, leaving, sent_at, effort)
 };
 
+// From format 5 on, twice a second: see controller/state/agreed_calendar.h.
+struct CalendarReading {
+  WallTime now;
+
+  TERCET_FIELDS(now)
+};
+
 // From a gateway.
 struct Reports {
   std::vector<GuestReport> guests;
@@ -211,9 +218,10 @@ struct EnvKeys {
   TERCET_FIELDS(given, wanted)
 };
 
-using ToController = std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk, ProxyHello,
-                                  TransferWeight, LetGo, SavedMarks, Deaf, PingHosts,
-                                  UnreachedHosts, LeaderIsLate, EnvKeys, ModuleHello, ModuleReport>;
+using ToController =
+    std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk, ProxyHello, TransferWeight,
+                 LetGo, SavedMarks, Deaf, PingHosts, UnreachedHosts, LeaderIsLate, EnvKeys,
+                 ModuleHello, ModuleReport, CalendarReading>;
 using FromController = std::variant<Echo, Quiesce, News, WantHoldings, WantChunk, TransferWeight,
                                     LetGo, PingHosts, EnvKeys, ModuleOrder>;
 

@@ -78,6 +78,7 @@ TERCET_RECORD(BookRecord)
 TERCET_RECORD(ActionRecord)
 TERCET_RECORD(QuotaRecord)
 TERCET_RECORD(HeldNameRecord)
+TERCET_RECORD(FinalBackupRecord)
 TERCET_RECORD(RestoreRecord)
 #undef TERCET_RECORD
 

@@ -88,8 +88,9 @@ struct KeptRecord {
 struct PulseRecord {
   uint64_t leader = 0;  // Its incarnation.
   GuestId last_guest;
+  WallTime calendar;  // See controller/state/agreed_calendar.h. It is up to a second old.
 
-  TERCET_FIELDS(leader, last_guest)
+  TERCET_FIELDS(leader, last_guest, calendar)
 };
 
 // Every node knows this format. It never falls.
@@ -130,10 +131,13 @@ struct GuestRecord {
   // the last release sets it.
   std::string key_seed;
   uint64_t spec_checksum = 0;
+  // The `tercet stop --backup` that holds it. Whatever else would make that backup stale clears
+  // this, and the command's stop is then refused.
+  std::string holder;
 
   TERCET_FIELDS(spec_checksum, assignment, rebuilds, rebuilds_before_epoch, chosen_gateway,
                 chosen_hosts, epoch_nonce, lineage, suspended, upgraded, upgrade_id, upgrade_nonces,
-                rebuilt_from, key_seed)
+                rebuilt_from, key_seed, holder)
 };
 
 struct ConfigRecord : ReplicaConfig {
@@ -252,6 +256,17 @@ struct HeldNameRecord {
   TERCET_FIELDS(tenant)
 };
 
+// See controller/state/final_backups.h.
+struct FinalBackupRecord {
+  std::string tenant;
+  std::string successor;  // Its name. Empty while there is none.
+  GuestId succession;     // Zero if that was of another cluster, or has gone on from the archive.
+  uint64_t generation = 0;
+  uint64_t number = 0;  // Among the tenant's.
+
+  TERCET_FIELDS(tenant, successor, succession, generation, number)
+};
+
 // A restore from the archive that can no longer be undone: see
 // controller/commands/archive_restorer.h.
 struct RestoreRecord {
@@ -260,10 +275,11 @@ struct RestoreRecord {
   std::optional<WallTime> until;
   bool force = false;
   Actor by;
-  GuestId original;  // The guest that has the name meanwhile, if any,
-  Epoch fence;       // and the epoch in which it is held, if it is.
+  GuestId original;      // The guest that has the name meanwhile, if any,
+  Epoch fence;           // and the epoch in which it is held, if it is.
+  int64_t begun_at = 0;  // The revision of etcd before the replay.
 
-  TERCET_FIELDS(succession, generation, until, force, by, original, fence)
+  TERCET_FIELDS(succession, generation, until, force, by, original, fence, begun_at)
 };
 
 // Both exist for each record above. Parsing refuses a format that this program

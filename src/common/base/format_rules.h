@@ -121,6 +121,9 @@ constexpr Rule has_agenda{Format::kFourth};
 // An old program with such settings may finish its requests beside the new one.
 constexpr Rule drains_old_programs{Format::kFourth};
 
+// Hosts and gateways tell the controllers what their calendars show.
+constexpr Rule reports_calendars{Format::kFifth};
+
 // What format 5 added to the engine.
 
 // No step depends on an input whose time has yet to come.

@@ -34,8 +34,11 @@ ArchiveRestorer::ArchiveRestorer(const cluster::Context& context, const Parts& p
     : context_(context), parts_(parts) {
   for (const Store::Item& item : parts.mirror.under(cluster::keys::kRestores)) {
     const auto record = context.read<cluster::RestoreRecord>(item).if_sound();
-    if (!record) continue;
     const std::string name = item.key.substr(cluster::keys::kRestores.size());
+    if (!record) {
+      hold_for_damaged_record(name);
+      continue;
+    }
     Job& job = jobs_[name];
     job.order = order_in(name, *record);
     job.record = record;
@@ -48,7 +51,20 @@ ArchiveRestorer::ArchiveRestorer(const cluster::Context& context, const Parts& p
     const Guest* original = parts.state.find(record->original);
     if (original && original->assignment().epoch == record->fence)
       parts.stopper.hold_again(*original, record->force);
+    job.has_lapsed =
+        original && !find_successor(job) && original->assignment().epoch != record->fence;
   }
+}
+
+// The original may be sealed, so it waits for another order or a stop.
+void ArchiveRestorer::hold_for_damaged_record(const std::string& name) {
+  const Guest* original = parts_.state.find(name);
+  if (!original || original->assignment().gateway_incarnation != 0) return;
+  parts_.stopper.hold_again(*original, /*was_forced=*/false);
+  Job& job = jobs_[name];
+  job.order.name = name;
+  job.record = {.original = original->id()};
+  job.next_attempt = RealTime::max();
 }
 
 Outcome<> ArchiveRestorer::check(const ArchiveRestore& order) const {
@@ -57,7 +73,9 @@ Outcome<> ArchiveRestorer::check(const ArchiveRestore& order) const {
   };
   // An order takes the place of one that only waits, and for which nobody does.
   const auto earlier = jobs_.find(order.name);
-  if (earlier != jobs_.end() && (earlier->second.attempt || earlier->second.done))
+  if (earlier != jobs_.end() &&
+      (earlier->second.attempt || earlier->second.done ||
+       (!parts_.state.find(order.name) && !is_own(earlier->second.order.by.tenant))))
     return refuse(Refusal::Kind::kConflict, "{} is being restored already", order.name);
   if (parts_.archivers.all().empty())
     return refuse(Refusal::Kind::kInvalid, "this cluster has no archivers: see docs/archive.md");
@@ -68,6 +86,13 @@ Outcome<> ArchiveRestorer::check(const ArchiveRestore& order) const {
   if (has_damaged_record && is_own(quarantined->second.spec.tenant))
     return is_quarantined(order.name);
   const Guest* listed = parts_.state.find(order.name);
+  if (listed && is_own(listed->tenant()) && order.succession &&
+      order.succession != succession_of(listed->record.spec)) {
+    return refuse(Refusal::Kind::kUndone,
+                  "another guest has been given the name {0} since. To bring the lost one back, "
+                  "`tercet stop {0}`, with --backup to keep its state, and repeat this",
+                  order.name);
+  }
   if (has_damaged_record || (listed && !(order.replace && is_own(listed->tenant())))) {
     return refuse(Refusal::Kind::kConflict,
                   "a guest named {} exists: --replace puts the restored one in its place",
@@ -88,7 +113,7 @@ void ArchiveRestorer::start(ArchiveRestore order, Done<GuestStatus> done) {
   Job& job = jobs_[order.name];
   job.order = std::move(order);
   job.done = std::move(done);
-  job.is_committed = false;
+  job.is_committed = job.has_lapsed = false;
   begin(job);
 }
 
@@ -102,6 +127,11 @@ const Guest* ArchiveRestorer::find_successor(const Job& job) const {
   return is_it ? listed : nullptr;
 }
 
+// It may have come back on an empty disk.
+bool ArchiveRestorer::has_restarted(const Job& job, const ArchiverAddress& source) const {
+  return parts_.mirror.get(cluster::keys::kArchivers + source.id).modified > job.record->begun_at;
+}
+
 void ArchiveRestorer::tick() {
   for (auto next = jobs_.begin(); next != jobs_.end();) {
     if (Job& job = next++->second; !job.attempt) carry_on(job);
@@ -109,6 +139,7 @@ void ArchiveRestorer::tick() {
 }
 
 void ArchiveRestorer::carry_on(Job& job) {
+  if (job.has_lapsed) return end(job, was_overtaken(job.order.name));
   const RealTime now = context_.loop.now();
   const Guest* listed = parts_.state.find(job.order.name);
   if (const Guest* successor = find_successor(job)) {
@@ -118,8 +149,9 @@ void ArchiveRestorer::carry_on(Job& job) {
     }
     const auto& source = successor->record.spec.archive.value.origin_source;
     // With no report, nobody can tell whether it still needs that.
-    if (!successor->report || !source || parts_.archivers.answers(*source))
-      job.next_attempt = now + kLostSourcePatience;
+    const bool may_get_it =
+        source && parts_.archivers.answers(*source) && !has_restarted(job, *source);
+    if (!successor->report || !source || may_get_it) job.next_attempt = now + kLostSourcePatience;
   } else if ((listed ? listed->id() : GuestId{}) != job.record->original) {
     return end(job, was_stopped_meanwhile(job.order.name));
   }
@@ -139,6 +171,7 @@ Done<> ArchiveRestorer::then(Job& job, Step step) {
 
 void ArchiveRestorer::begin(Job& job) {
   job.lifetime.renew();
+  job.begun_at = parts_.mirror.revision();
   job.original.reset();
   std::string shunned;
   if (const Guest* listed = parts_.state.find(job.order.name)) {
@@ -148,7 +181,11 @@ void ArchiveRestorer::begin(Job& job) {
     if (source && !has_taken_its_origin(*listed)) shunned = source->id;
   }
   job.attempt = std::make_unique<SuccessionReplay>(context_, parts_.archivers, job.order, shunned);
-  job.attempt->choose(then(job, &ArchiveRestorer::hold_original));
+  const auto choose = [this, &job](std::optional<GuestId> lost) {
+    job.attempt->choose(lost, then(job, &ArchiveRestorer::hold_original));
+  };
+  if (job.order.succession) return choose(std::nullopt);
+  parts_.sites.find_lost(job.order.name, job.lifetime.guard(choose));
 }
 
 void ArchiveRestorer::hold_original(Job& job) {
@@ -172,20 +209,27 @@ void ArchiveRestorer::replay(Job& job) {
   job.attempt->replay(then(job, &ArchiveRestorer::rehearse));
 }
 
+Deployment ArchiveRestorer::deployment_of(const Job& job) const {
+  const SuccessionReplay& attempt = *job.attempt;
+  const bool has_moved = parts_.backups.has_moved(attempt.succession(), attempt.last_started());
+  return {.spec = attempt.successor(has_moved), .by = job.order.by, .replaces = job.original};
+}
+
 void ArchiveRestorer::rehearse(Job& job) {
   if (is_overtaken(job)) return end(job, was_overtaken(job.order.name));
-  parts_.deployer.rehearse(
-      {.spec = job.attempt->successor(), .by = job.order.by, .replaces = job.original},
-      then(job, &ArchiveRestorer::commit));
+  parts_.deployer.rehearse(deployment_of(job), then(job, &ArchiveRestorer::commit));
 }
 
 void ArchiveRestorer::commit(Job& job) {
   const ArchiveRestore& order = job.order;
+  const Guest* original = job.original ? parts_.state.find(*job.original) : nullptr;
+  if (job.original && !original) return end(job, was_stopped_meanwhile(order.name));
   job.record = {job.attempt->succession(), job.attempt->generation(), order.until, order.force,
                 order.by};
-  if (job.original) {
-    job.record->original = *job.original;
-    job.record->fence = parts_.state.find(*job.original)->assignment().epoch;
+  job.record->begun_at = job.begun_at;
+  if (original) {
+    job.record->original = original->id();
+    job.record->fence = original->assignment().epoch;
   }
   if (!std::exchange(job.is_committed, true)) job.failures = 0;
   parts_.chain.append({{cluster::keys::kRestores + order.name, print_record(*job.record)}});
@@ -195,15 +239,15 @@ void ArchiveRestorer::commit(Job& job) {
 void ArchiveRestorer::seal(Job& job) { job.attempt->seal(then(job, &ArchiveRestorer::deploy)); }
 
 void ArchiveRestorer::deploy(Job& job) {
-  parts_.deployer.start(
-      {.spec = job.attempt->successor(), .by = job.order.by, .replaces = job.original},
-      [go_on = then(job, &ArchiveRestorer::await_successor)](const Outcome<GuestId>& listed) {
-        go_on(listed.map([](GuestId) {}));
-      });
+  parts_.deployer.start(deployment_of(job),
+                        [go_on = then(job, &ArchiveRestorer::await_successor)](
+                            const Outcome<GuestId>& listed) { go_on(listed.map([](GuestId) {})); });
 }
 
 void ArchiveRestorer::await_successor(Job& job) {
-  const GuestId successor = find_successor(job)->id();
+  const Guest* listed = find_successor(job);
+  TERCET_CHECK(listed);  // The Deployer answers in the very call that lists it.
+  const GuestId successor = listed->id();
   job.attempt.reset();
   job.original.reset();
   job.next_attempt = context_.loop.now() + kLostSourcePatience;
@@ -233,6 +277,13 @@ void ArchiveRestorer::fail(Job& job, const Refusal& why) {
   if (!job.record) return end(job, tl::unexpected(why));
   const std::string name = job.order.name;
   context_.log(fmt::format("{}: its restore has failed for now: {}", name, why.message));
+  const Guest* original = job.original ? parts_.state.find(*job.original) : nullptr;
+  if (original && original != find_successor(job) &&
+      job.attempt->is_lost_by(original->assignment().archivers)) {
+    return end(job,
+               refuse(Refusal::Kind::kUndone,
+                      "most archivers have lost {} meanwhile, so the original serves on", name));
+  }
   const bool was_committed = std::exchange(job.is_committed, true);
   const bool is_caller_told = !was_committed || job.failures == kFailuresBorne;
   // With no guest listed there is none to stop, so nothing else would end it.

@@ -14,13 +14,15 @@
 // A failure before step 5 changes nothing, and the original serves on. After it the restore is
 // tried again from step 1, by whichever controller leads, and the original stays held. So it is if
 // the successor's hosts lose the archiver that has its state. A later generation fences an earlier
-// one and goes on from all that it did, so any step may be repeated.
+// one and goes on from all that it did, so any step may be repeated. The original serves on
+// only if most archivers have lost the succession, and with it the seal.
 
 #pragma once
 
 #include "controller/commands/deployer.h"
 #include "controller/commands/serving_waiters.h"
 #include "controller/commands/succession_replay.h"
+#include "controller/recovery/site_restorer.h"
 
 namespace tercet::controller {
 
@@ -35,6 +37,8 @@ class ArchiveRestorer {
     Stopper& stopper;
     Deployer& deployer;
     ServingWaiters& waiters;
+    const FinalBackups& backups;
+    SiteRestorer& sites;
   };
 
   // Takes up the restores that earlier leaders have recorded.
@@ -43,6 +47,7 @@ class ArchiveRestorer {
   // Done once the guest serves.
   void start(ArchiveRestore order, Done<GuestStatus> done);
   void tick();
+  bool is_at_work() const { return !jobs_.empty(); }
   // For the end of the term.
   void fail_all(const Refusal& why);
 
@@ -55,6 +60,8 @@ class ArchiveRestorer {
     std::unique_ptr<SuccessionReplay> attempt;  // From step 1 to step 7.
     std::optional<GuestId> original;            // That the attempt replaces.
     unsigned failures = 0;                      // Since it was committed.
+    bool has_lapsed = false;  // A leader of an earlier release has let the original serve again.
+    Store::Revision begun_at = 0;  // The attempt.
     RealTime next_attempt;
     Lifetime lifetime;  // Of the attempt.
   };
@@ -62,6 +69,9 @@ class ArchiveRestorer {
 
   Outcome<> check(const ArchiveRestore& order) const;
   const Guest* find_successor(const Job& job) const;
+  void hold_for_damaged_record(const std::string& name);
+  Deployment deployment_of(const Job& job) const;
+  bool has_restarted(const Job& job, const ArchiverAddress& source) const;
   void carry_on(Job& job);
   // Takes that step after a success.
   Done<> then(Job& job, Step step);

@@ -34,14 +34,18 @@ void CommandHandler::deploy(Deployment deployment, Done<GuestStatus> done) {
 }
 
 void CommandHandler::stop(const std::string& name, const std::optional<std::string>& tenant,
-                          Done<> done, const Actor& by, bool is_forced) {
+                          Done<> done, const Actor& by, const StopTerms& terms) {
   const Guest* guest = parts_.state.find(name);
+  if (!guest && !terms.holder.empty()) return done(why_not_found(name, by));
+  if (guest && !terms.holder.empty() && terms.holder != guest->record.holder)
+    return done(hold_was_lost(name));
   if (parts_.deployer.cancel(name, tenant) && !guest) return done({});
   if (const auto found = parts_.state.quarantined().find(name);
       found != parts_.state.quarantined().end() &&
       (!tenant || *tenant == found->second.spec.tenant)) {
     Action action{"stop", name, found->second.spec.tenant};
-    const Outcome<const Guest*> released = parts_.quarantine.release_for_stop(name, is_forced);
+    const Outcome<const Guest*> released =
+        parts_.quarantine.release_for_stop(name, terms.is_forced);
     if (!released) return done(tl::unexpected(released.error()));
     guest = *released;
     if (!guest) return note(std::move(action), std::move(done), by);
@@ -49,7 +53,13 @@ void CommandHandler::stop(const std::string& name, const std::optional<std::stri
   if (!guest || (tenant && *tenant != guest->tenant())) {
     return done(no_such_guest(name));
   }
-  parts_.stopper.start(*guest, std::move(done), by, is_forced);
+  parts_.stopper.start(*guest, std::move(done), by, terms);
+}
+
+void CommandHandler::find_final_backup(const std::string& state,
+                                       const std::optional<std::string>& tenant, Done<> done) {
+  if (parts_.backups.has(state, tenant)) return parts_.chain.when_committed(std::move(done));
+  done(refuse(Kind::kNotFound, "no guest was stopped with that backup"));
 }
 
 void CommandHandler::move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,
@@ -149,8 +159,16 @@ void CommandHandler::change_hold(const std::string& name, const HoldChange& chan
   const Guest* guest = parts_.state.find(name);
   if (!guest) return done(no_such_guest(name));
   if (guest->is_being_stopped) return done(is_being_stopped(name));
+  if (!change.from.empty() && change.from != guest->record.holder) return done(hold_was_lost(name));
   GuestRecord record = guest->record;
   change.apply(record.spec);
+  record.holder = change.to;
+  if (!change.from.empty() && change.from == change.to &&
+      record.spec.archive.value.hold == guest->record.spec.archive.value.hold) {
+    if (guest->current_report()) return done({});
+    return done(
+        refuse(Kind::kNotYet, "the gateway of {} has not held it: see `tercet status`", name));
+  }
   if (record.spec.archive.value.hold != Hold::kNone &&
       !format_rules::has_archive(record.spec.format))
     return done(

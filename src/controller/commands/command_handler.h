@@ -29,6 +29,7 @@ class CommandHandler {
     GatewayReconciler& gateways;
     Deployer& deployer;
     Stopper& stopper;
+    const FinalBackups& backups;
     KeptReplicas& kept;
     Quotas& quotas;
     ServingWaiters& waiters;
@@ -47,7 +48,9 @@ class CommandHandler {
 
   void deploy(Deployment deployment, Done<GuestStatus> done);
   void stop(const std::string& name, const std::optional<std::string>& tenant, Done<> done,
-            const Actor& by, bool is_forced = false);
+            const Actor& by, const StopTerms& terms);
+  void find_final_backup(const std::string& state, const std::optional<std::string>& tenant,
+                         Done<> done);
   void move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,
             const Actor& by);
   void force_recovery(const std::string& name, Done<> done, const Actor& by);

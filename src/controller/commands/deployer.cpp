@@ -14,6 +14,7 @@
 #include "controller/policy/host_ranking.h"
 #include "controller/policy/standby_policy.h"
 #include "controller/policy/timings.h"
+#include "controller/state/agreed_calendar.h"
 #include "controller/state/fair_share.h"
 
 namespace tercet::controller {
@@ -214,6 +215,7 @@ Outcome<SlipShares::Inheritance> Deployer::check_tenancy(const Deployment& deplo
     }
     TERCET_TRY(tenancy_.quotas.check(spec, replaced));
   }
+  TERCET_TRY(tenancy_.backups.check_start(spec));
   return tenancy_.shares.inheritance_of(spec, replaced);
 }
 
@@ -480,7 +482,7 @@ void Deployer::seat(const std::string& name) {
   if (const Outcome<> current = tenancy_.withdrawals.bring_up_to_date(pending.deployment); !current)
     return finish(name, tl::unexpected(current.error()));
   GuestSpec spec = deployment.spec;
-  spec.born = context_.loop.wall_time();
+  spec.born = agreed_calendar(context_.loop, state_, detector_);
   spec.slip_debt = inherited->debt;
   if (!spec.timing.deadline_is_fixed) spec.timing.deadline = tenancy_.deadlines.deadline();
   if (spec.seed.empty()) spec.seed = to_hex(context_.loop.random_bytes(32));
@@ -497,13 +499,15 @@ void Deployer::seat(const std::string& name) {
                          deployment.spec.origin.empty() ? "module needs" : "backup is of",
                          number_of(deployment.least_format), number_of(state_.format())));
   }
+  if (deployment.waives_review && !format_rules::has_archive(state_.format()))
+    spec.archive.value.hold = Hold::kNone;
   if (spec.archive.value.hold != Hold::kNone && !format_rules::has_archive(state_.format())) {
     return finish(
         name,
-        refuse(
-            Kind::kConflict,
-            "its calls would need a review, which this cluster cannot hold until its upgrade is "
-            "finished. With --continue it has none, and may repeat calls that the original made"));
+        refuse(Kind::kConflict,
+               "its calls would need a review, which this cluster cannot hold until its upgrade is "
+               "finished. With --continue --force it has none, and may repeat calls that the "
+               "original made"));
   }
   if (modules_.are_on_hosts() && pending.delivery != Pending::Delivery::kDone)
     return deliver(pending, assignment.seat_hosts());
@@ -527,6 +531,7 @@ GuestId Deployer::list(const Deployment& deployment, GuestSpec spec, Assignment 
     actions_.note(deployment.by, {deployment.spec.origin.empty() ? "deploy" : "restore", name,
                                   guest.tenant(), "module " + deployment.spec.module});
     tenancy_.shares.take(guest);
+    tenancy_.backups.on_start(guest.record.spec);
     tenancy_.names.release(name);
   });
   return state_.find(name)->id();

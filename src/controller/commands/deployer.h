@@ -29,6 +29,7 @@ class Deployer {
  public:
   // What says whether a tenant may have another guest.
   struct Tenancy {
+    FinalBackups& backups;
     const Quotas& quotas;
     HeldNames& names;
     SlipShares& shares;

@@ -12,11 +12,18 @@
 
 namespace tercet::controller {
 
+inline void begin_doubt_of_keys(GuestSpec& fork) {
+  fork.archive.value.doubts_keys_until = fork.born + fork.key_lifetime;
+}
+
 struct HoldChange {
   // For the history.
   std::string verb;
   std::string detail;
   std::function<void(GuestSpec&)> apply;
+  // See GuestRecord::holder. Unless `from` is empty, the change is refused if another has the hold.
+  std::string from;
+  std::string to;
 
   // A review holds more than these do, and only a release ends it.
   static HoldChange begin(Hold hold) {
@@ -29,8 +36,7 @@ struct HoldChange {
   static HoldChange release() {
     return {"release", "", [](GuestSpec& spec) {
               ArchiveSettings& settings = spec.archive.value;
-              if (settings.hold == Hold::kReview)
-                settings.doubts_keys_until = spec.born + spec.key_lifetime;
+              if (settings.hold == Hold::kReview) begin_doubt_of_keys(spec);
               settings.hold = Hold::kNone;
               settings.sent_in_review.clear();
             }};

@@ -16,7 +16,7 @@ Outcome<> RemovalGuard::check_node(const std::string& node, Removal removal) con
   TERCET_TRY(check_unlisted_replicas({node}));
   if (removal == Removal::kReversible) return {};  // Only a node that is down is forgotten.
   for (const auto& [id, guest] : state.guests()) {
-    if (guest.assignment().gateway.value == node) TERCET_TRY(check_log_is_elsewhere(guest));
+    if (guest.assignment().gateway.value == node) TERCET_TRY(check_log_is_elsewhere(guest, health));
   }
   return check_another_could_lead(node);
 }
@@ -24,7 +24,7 @@ Outcome<> RemovalGuard::check_node(const std::string& node, Removal removal) con
 Outcome<> RemovalGuard::check_move(const std::string& guest, const GatewayId& to) const {
   const Guest* found = state.find(guest);
   if (!found || found->assignment().gateway == to) return {};
-  return check_log_is_elsewhere(*found);
+  return check_log_is_elsewhere(*found, health);
 }
 
 Outcome<> RemovalGuard::check_seats(const HostId& host, Removal removal) const {
@@ -69,7 +69,7 @@ Outcome<> RemovalGuard::check_unlisted_replicas(const HostId& host) const {
 }
 
 // A gateway that is cut off calls sound seats down, and its guests must be able to leave it.
-Outcome<> RemovalGuard::check_log_is_elsewhere(const Guest& guest) const {
+Outcome<> check_log_is_elsewhere(const Guest& guest, const Health& health) {
   const auto is_lost = [&](const Member& seat) { return !guest.votes_on(seat.host); };
   const auto runs = [&](const Member& seat) {
     return health.is_up(seat.host) && !health.is_overdue(seat.host);

@@ -12,6 +12,9 @@
 
 namespace tercet::controller {
 
+// A new epoch throws away the log that the gateway holds.
+Outcome<> check_log_is_elsewhere(const Guest& guest, const Health& health);
+
 struct RemovalGuard {
   // A forgotten host may come back with its disk. A revoked one never can.
   enum class Removal { kReversible, kFinal };
@@ -31,7 +34,6 @@ struct RemovalGuard {
  private:
   Outcome<> check_seats(const HostId& host, Removal removal) const;
   Outcome<> check_unlisted_replicas(const HostId& host) const;
-  Outcome<> check_log_is_elsewhere(const Guest& guest) const;
   Outcome<> check_another_could_lead(const std::string& node) const;
 };
 

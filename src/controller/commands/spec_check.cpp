@@ -4,6 +4,7 @@
 #include "common/base/codec.h"
 #include "common/base/format_rules.h"
 #include "common/exchange/siblings.h"
+#include "common/model/caller_identity.h"
 #include "common/spec/replica_memory.h"
 #include "controller/commands/host_name.h"
 
@@ -11,7 +12,14 @@ namespace tercet::controller {
 namespace {
 
 // A spec is written five times in one transaction, and during an upgrade it holds three revisions.
-constexpr size_t kMaxSpecSize = 24 << 10;
+constexpr size_t kMaxSettingsSize = 24 << 10;
+
+// Only what a tenant can make long. What the cluster adds grows with a restore, and must not count.
+size_t size_of_settings(const GuestSpec& spec) {
+  return encode(spec.env, spec.secrets.value, spec.allowed_calls, spec.idempotent_origins.value,
+                spec.calls.value.public_only, spec.data_path, key_headers_of(spec))
+      .size();
+}
 
 }  // namespace
 
@@ -28,10 +36,10 @@ Result<> check_spec(const GuestSpec& spec) {
       return fail("--env takes KEY=VALUE, and \"{:.40}\" is not of that form", setting);
     }
   }
-  if (encode(spec).size() > kMaxSpecSize) {
+  if (size_of_settings(spec) > kMaxSettingsSize) {
     return fail(
         "its settings take more than {} KiB: shorten --env, or give fewer secrets or certificates",
-        kMaxSpecSize >> 10);
+        kMaxSettingsSize >> 10);
   }
   return {};
 }

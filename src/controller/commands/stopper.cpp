@@ -4,6 +4,7 @@
 
 #include "common/base/probe.h"
 #include "common/spec/replica_memory.h"
+#include "controller/commands/removal_guard.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -36,12 +37,12 @@ tl::unexpected<Refusal> archive_may_be_behind(const std::string& name) {
 
 }  // namespace
 
-void Stopper::start(const Guest& guest, Done<> done, const Actor& by, bool is_forced) {
-  begin(guest, {.done = std::move(done), .by = by, .is_forced = is_forced});
+void Stopper::start(const Guest& guest, Done<> done, const Actor& by, const StopTerms& terms) {
+  begin(guest, {.done = std::move(done), .by = by, .terms = terms});
 }
 
 void Stopper::hold(const Guest& guest, Done<> done, bool is_forced) {
-  begin(guest, {.done = std::move(done), .is_forced = is_forced, .only_holds = true});
+  begin(guest, {.done = std::move(done), .terms = {is_forced}, .only_holds = true});
 }
 
 void Stopper::hold_again(const Guest& guest, bool was_forced) {
@@ -54,18 +55,17 @@ void Stopper::release(GuestId id) {
 }
 
 void Stopper::begin(const Guest& guest, Order order) {
-  const bool is_forced = order.is_forced;
+  const bool is_forced = order.terms.is_forced;
   if (const auto held = held_.find(guest.id()); held != held_.end()) {
     if (held->second && !is_forced) return order.done(archive_is_behind(guest.name()));
-    return order.only_holds ? order.done({}) : finish(guest, std::move(order.done), order.by);
+    return order.only_holds ? order.done({}) : stop_held(guest, std::move(order));
   }
   if (is_forced && catching_up_.contains(guest.id()))
     catching_up_.extract(guest.id()).mapped().done(is_being_stopped(guest.name()));
   if (guest.is_being_stopped || catching_up_.contains(guest.id()))
     return order.done(is_being_stopped(guest.name()));
   // No gateway takes an input before etcd says that the guest has started.
-  if (guest.assignment().fresh && !order.only_holds)
-    return finish(guest, std::move(order.done), order.by);
+  if (guest.assignment().fresh && !order.only_holds) return finish(guest, std::move(order));
   order.awaits_archive = !is_forced && ArchiveWait::is_needed(guest, parts_.archivers);
   order.had_log = ArchiveWait::gateway_saves(guest);
   // A large ledger serves on while its archivers reread it.
@@ -74,6 +74,28 @@ void Stopper::begin(const Guest& guest, Order order) {
   if (order.awaits_archive ? may_take_long : !is_forced && ArchiveWait::is_halted(guest))
     return let_archive_catch_up(guest.id(), std::move(order));
   fence(guest, std::move(order));
+}
+
+// The archive had all of it when the hold began, which may be long ago.
+void Stopper::stop_held(const Guest& guest, Order order) {
+  if (order.terms.is_forced) return finish(guest, std::move(order));
+  const GuestId id = guest.id();
+  if (catching_up_.contains(id)) return order.done(is_being_stopped(guest.name()));
+  const Epoch fence = guest.assignment().epoch;
+  order.archive = std::make_unique<ArchiveWait>(
+      context_, parts_.state, parts_.archivers, id, Epoch{fence.value - 1}, /*had_log=*/true,
+      [this, id, fence, name = guest.name()](ArchiveWait::End end) {
+        Order waited = std::move(catching_up_.extract(id).mapped());
+        const Guest* held = held_.contains(id) ? parts_.state.find(id) : nullptr;
+        if (!held || held->assignment().epoch != fence) {
+          return waited.done(refuse(Refusal::Kind::kUndone,
+                                    "{} was not stopped, since its restore has ended meanwhile",
+                                    name));
+        }
+        if (end == ArchiveWait::End::kBehind) return waited.done(archive_is_behind(name));
+        finish(*held, std::move(waited));
+      });
+  catching_up_[id] = std::move(order);
 }
 
 void Stopper::let_archive_catch_up(GuestId id, Order order) {
@@ -97,6 +119,9 @@ void Stopper::let_archive_catch_up(GuestId id, Order order) {
 }
 
 void Stopper::fence(const Guest& guest, Order order) {
+  if (const Outcome<> safe = check_log_is_elsewhere(guest, parts_.health);
+      !safe && order.awaits_archive)
+    return order.done(archive_may_be_behind(guest.name()));
   ++order.fences;
   const GuestId id = guest.id();
   const bool has_log =
@@ -116,14 +141,26 @@ void Stopper::fence(const Guest& guest, Order order) {
   }));
 }
 
-void Stopper::remove(const Guest& guest) {
+void Stopper::remove(const Guest& guest, const std::string& final_state) {
+  parts_.backups.on_stop(guest, final_state);
   held_.erase(guest.id());
   parts_.shares.give_back(guest);
   parts_.names.hold(guest.name(), guest.tenant());
   parts_.state.remove(guest.id());
 }
 
+// Those that are fenced are checked before the deletion.
+void Stopper::drop_orders_without_hold() {
+  for (auto next = catching_up_.begin(); next != catching_up_.end();) {
+    const auto at = next++;
+    const Guest* guest = parts_.state.find(at->first);
+    if (guest && at->second.has_lost_hold_of(*guest))
+      catching_up_.extract(at).mapped().done(hold_was_lost(guest->name()));
+  }
+}
+
 void Stopper::tick() {
+  drop_orders_without_hold();
   for (auto next = stops_.begin(); next != stops_.end();) {
     const auto at = next++;
     const Guest& guest = *parts_.state.find(at->first);
@@ -154,9 +191,12 @@ void Stopper::on_fenced(const Guest& guest, Stop& stop) {
 }
 
 void Stopper::on_archived(GuestId id) {
+  const Guest& guest = *parts_.state.find(id);
+  if (stops_.at(id).order.has_lost_hold_of(guest))
+    return withdraw(id, hold_was_lost(guest.name()).value());
   Order order = std::move(stops_.extract(id).mapped().order);
-  if (!order.only_holds) return finish(*parts_.state.find(id), std::move(order.done), order.by);
-  held_[id] = order.is_forced;
+  if (!order.only_holds) return finish(guest, std::move(order));
+  held_[id] = order.terms.is_forced;
   order.done({});
 }
 
@@ -216,12 +256,14 @@ Refusal Stopper::explain(const Guest& guest, const Stop& stop) const {
       .value();
 }
 
-void Stopper::finish(const Guest& guest, Done<> done, const Actor& by) {
+void Stopper::finish(const Guest& guest, Order order) {
   Action action{"stop", guest.name(), guest.tenant()};
   std::string name = action.subject;
-  remove(guest);
-  parts_.actions.note(by, std::move(action));
-  parts_.chain.when_committed([done = std::move(done),
+  parts_.chain.together([&] {
+    remove(guest, order.terms.final_state);
+    parts_.actions.note(order.by, std::move(action));
+  });
+  parts_.chain.when_committed([done = std::move(order.done),
                                name = std::move(name)](const Outcome<>& committed) {
     if (committed) return done({});
     done(refuse(Refusal::Kind::kUnavailable,

@@ -20,8 +20,10 @@
 
 #include "common/runtime/lifetime.h"
 #include "controller/commands/archive_wait.h"
+#include "controller/commands/stop_terms.h"
 #include "controller/reconcile/gateway_reconciler.h"
 #include "controller/state/action_log.h"
+#include "controller/state/final_backups.h"
 #include "controller/state/held_names.h"
 #include "controller/state/slip_shares.h"
 
@@ -38,12 +40,14 @@ class Stopper {
     SlipShares& shares;
     ActionLog& actions;
     const ArchiverSets& archivers;
+    FinalBackups& backups;
+    const Health& health;
   };
 
   Stopper(const cluster::Context& context, const Parts& parts) : context_(context), parts_(parts) {}
 
-  // Done once etcd no longer lists the guest. If it `is_forced`, it does not wait for the archive.
-  void start(const Guest& guest, Done<> done, const Actor& by, bool is_forced);
+  // Done once etcd no longer lists the guest.
+  void start(const Guest& guest, Done<> done, const Actor& by, const StopTerms& terms);
   // The same, but it ends before the deletion. The guest then stays fenced until it is released,
   // removed or stopped.
   void hold(const Guest& guest, Done<> done, bool is_forced);
@@ -52,7 +56,7 @@ class Stopper {
   // Gives the guest its gateway back, if it is held.
   void release(GuestId id);
   // With no fence, so only for a guest that is held or can confirm nothing.
-  void remove(const Guest& guest);
+  void remove(const Guest& guest, const std::string& final_state = {});
   void tick();
   // Gives each guest its gateway back, unless it is held.
   void withdraw_all(const Refusal& why);
@@ -63,12 +67,16 @@ class Stopper {
   struct Order {
     Done<> done;
     Actor by;
-    bool is_forced = false;
+    StopTerms terms;
     bool only_holds = false;
     bool awaits_archive = false;
     bool had_log = false;  // See ArchiveWait.
     unsigned fences = 0;
     std::unique_ptr<ArchiveWait> archive;
+
+    bool has_lost_hold_of(const Guest& guest) const {
+      return !terms.holder.empty() && terms.holder != guest.record.holder;
+    }
   };
 
   struct Stop {
@@ -84,7 +92,9 @@ class Stopper {
   };
 
   void begin(const Guest& guest, Order order);
+  void stop_held(const Guest& guest, Order order);
   void fence(const Guest& guest, Order order);
+  void drop_orders_without_hold();
   void on_fenced(const Guest& guest, Stop& stop);
   void on_archived(GuestId id);
   void let_archive_catch_up(GuestId id, Order order);
@@ -97,13 +107,13 @@ class Stopper {
   void note_seats(const Guest& guest, Stop& stop) const;
   bool is_fenced(const Guest& guest, const Stop& stop) const;
   Refusal explain(const Guest& guest, const Stop& stop) const;
-  void finish(const Guest& guest, Done<> done, const Actor& by);
+  void finish(const Guest& guest, Order order);
   void withdraw(GuestId id, const Refusal& why);
 
   const cluster::Context& context_;
   const Parts parts_;
   std::map<GuestId, Stop> stops_;
-  std::map<GuestId, Order> catching_up_;  // These are not fenced.
+  std::map<GuestId, Order> catching_up_;  // These are not fenced, unless they are held.
   std::map<GuestId, bool> held_;          // With whether that was forced.
   Lifetime lifetime_;
 };

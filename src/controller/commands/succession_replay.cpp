@@ -10,13 +10,22 @@ using archive::ArchiverPoll;
 constexpr Duration kArchiverAnswerPatience = 3s;
 constexpr Duration kReplayPatience = 10s;  // Between two signs of life.
 
+// What a quorum has confirmed is on at least so many of the witnesses.
+size_t sure_copies_among(size_t witnesses, size_t set_size) {
+  const size_t absent = set_size - std::min(set_size, witnesses);
+  const size_t quorum = archive_quorum(set_size);
+  return quorum > absent ? quorum - absent : 1;
+}
+
 }  // namespace
 
-void SuccessionReplay::choose(Done<> done) {
+void SuccessionReplay::choose(std::optional<GuestId> lost, Done<> done) {
   poll_ =
       ArchiverPoll::ask(context_.loop, context_.network, archivers_.all(),
                         archive::AskSuccessions{order_.name, order_.until}, kArchiverAnswerPatience,
-                        [this, done = std::move(done)](const Successions& all) {
+                        [this, lost, done = std::move(done)](const Successions& all) {
+                          if (const Outcome<> known = check_knows_every_namesake(all, lost); !known)
+                            return done(known);
                           const Outcome<> chosen = choose_succession(all);
                           chosen&& archivers_.keep_rosters() ? go_by_roster(done) : done(chosen);
                         });
@@ -44,11 +53,44 @@ void SuccessionReplay::go_by_roster(Done<> done) {
                             archive::AskRoster{succession()}, kArchiverAnswerPatience, on_answers);
 }
 
+// A set that is silent may have a later guest of that name.
+Outcome<> SuccessionReplay::check_knows_every_namesake(const Successions& answers,
+                                                       std::optional<GuestId> lost) const {
+  if (order_.succession) return {};
+  const auto has_the_lost = [&](const auto& answer) {
+    return std::ranges::count(answer.second, *lost, &archive::SuccessionSummary::succession) > 0;
+  };
+  if (lost && !order_.force && std::ranges::none_of(answers, has_the_lost)) {
+    return refuse(Refusal::Kind::kUndone,
+                  "no archiver that answered has the {} of the lost cluster: start the others",
+                  order_.name);
+  }
+  for (const auto& [name, set] : archivers_.sets()) {
+    const size_t heard =
+        std::ranges::count_if(answers, [&members = set.members](const auto& answer) {
+          return std::ranges::count(members, answer.first) > 0;
+        });
+    const bool is_anothers =
+        !set.tenant.empty() && !order_.by.tenant.empty() && set.tenant != order_.by.tenant;
+    if (is_anothers || heard >= (order_.force ? 1 : archive_quorum(set.members.size()))) continue;
+    return refuse(
+        Refusal::Kind::kUndone,
+        "{} of the {} archivers of a set answer, too few to vouch for the last guest named {}: "
+        "start the others and try again. The operator can `tercet forget` those that are lost, "
+        "and with --force goes on from one, as a fork that may lack calls",
+        heard, set.members.size(), order_.name);
+  }
+  return {};
+}
+
 // Of several guests that have had the name, it is the one that had it last.
 Outcome<> SuccessionReplay::choose_succession(const Successions& answers) {
   const archive::SuccessionSummary* newest = nullptr;
   ArchiverAddress holder;
   for (const auto& [archiver, summaries] : answers) {
+    if (order_.succession && std::ranges::count(summaries, *order_.succession,
+                                                &archive::SuccessionSummary::succession) == 0)
+      empty_handed_.insert(archiver.id);
     for (const archive::SuccessionSummary& each : summaries) {
       if ((!order_.by.tenant.empty() && each.tenant != order_.by.tenant) ||
           each.succession != order_.succession.value_or(each.succession) ||
@@ -88,6 +130,12 @@ Outcome<> SuccessionReplay::choose_succession(const Successions& answers) {
   if (has_the_time) return {};
   return refuse(Refusal::Kind::kInvalid,
                 "the archive does not have {} as of that time: see --retention-hours", order_.name);
+}
+
+bool SuccessionReplay::is_lost_by(const std::vector<ArchiverAddress>& set) const {
+  const size_t lost =
+      std::ranges::count_if(set, [&](const auto& each) { return empty_handed_.contains(each.id); });
+  return lost >= archive_quorum(set.size());
 }
 
 void SuccessionReplay::note_generations(const archive::SuccessionSummary& summary) {
@@ -147,11 +195,7 @@ void SuccessionReplay::choose_replayers(const Summaries& summaries, const Done<>
     return std::tuple(witness.second, witness.first.id != shunned_,
                       checksum(encode(witness.first.id, succession())));
   });
-  // What a quorum has confirmed is on at least so many of the witnesses.
-  const size_t absent = set_size_ - std::min(set_size_, witnesses.size());
-  const size_t quorum = archive_quorum(set_size_);
-  const size_t copies = quorum > absent ? quorum - absent : 1;
-  question_.at_least = witnesses.at(copies - 1).second;
+  question_.at_least = witnesses.at(sure_copies_among(witnesses.size(), set_size_) - 1).second;
   if (replayed_ && longest_ >= witnesses.front().second &&
       std::ranges::count(witnesses, replayed_->source, &Witnesses::value_type::first) > 0) {
     return done({});
@@ -162,7 +206,30 @@ void SuccessionReplay::choose_replayers(const Summaries& summaries, const Done<>
       replayers_.insert(replayers_.begin(), archiver);
   }
   longest_ = witnesses.front().second;
-  ask_next_replayer(done);
+  order_.until ? find_end_of_that_time(done) : ask_next_replayer(done);
+}
+
+// A log that ends before the wanted time may be of an idle guest, or of an archiver that was down.
+// So it must be the longest of a quorum that has that time, or else reach the succession's end.
+void SuccessionReplay::find_end_of_that_time(const Done<>& done) {
+  const auto on_answers = [this, done](const Successions& answers) {
+    std::vector<archive::ReplayPoint> ends;
+    for (const auto& [archiver, all] : answers) {
+      const auto own =
+          std::ranges::find(all, succession(), &archive::SuccessionSummary::succession);
+      if (own != all.end() && own->has_the_time && own->replayable &&
+          (!own->is_copy || order_.force))
+        ends.push_back(*own->replayable);
+    }
+    if (ends.size() >= (has_quorum_ ? archive_quorum(set_size_) : 1)) {
+      std::ranges::sort(ends, std::greater());
+      question_.at_least = ends.at(sure_copies_among(ends.size(), set_size_) - 1);
+    }
+    ask_next_replayer(done);
+  };
+  poll_ = ArchiverPoll::ask(context_.loop, context_.network, replayers_,
+                            archive::AskSuccessions{order_.name, order_.until},
+                            kArchiverAnswerPatience, on_answers);
 }
 
 void SuccessionReplay::ask_next_replayer(const Done<>& done) {
@@ -184,7 +251,7 @@ void SuccessionReplay::ask_next_replayer(const Done<>& done) {
       });
 }
 
-GuestSpec SuccessionReplay::successor() const {
+GuestSpec SuccessionReplay::successor(bool has_moved) const {
   TERCET_CHECK(replayed_);
   GuestSpec spec = replayed_->spec;
   ArchiveSettings& settings = spec.archive.value;
@@ -193,7 +260,9 @@ GuestSpec SuccessionReplay::successor() const {
   settings.set = set_;
   settings.origin_source = replayed_->source;
   settings.restored_as =
-      order_.until || !has_quorum_ ? RestoredAs::kFork : RestoredAs::kContinuation;
+      order_.until || has_moved || !has_quorum_ ? RestoredAs::kFork : RestoredAs::kContinuation;
+  // The hold of a `tercet stop --backup` ends with its guest.
+  if (settings.hold != Hold::kReview) settings.hold = Hold::kNone;
   if (settings.restored_as == RestoredAs::kFork && !spec.allowed_calls.empty()) {
     settings.hold = Hold::kReview;
     settings.sent_in_review.clear();

@@ -19,8 +19,8 @@ class SuccessionReplay {
         order_(std::move(order)),
         shunned_(std::move(shunned)) {}
 
-  // Asks every archiver what it has under the name.
-  void choose(Done<> done);
+  // Asks every archiver what it has under the name. `lost` had that in a former site.
+  void choose(std::optional<GuestId> lost, Done<> done);
   // Has one with the longest log replay it, and keep the state for the hosts.
   void replay(Done<> done);
   // Has a quorum refuse every earlier generation, for good, so that no further call can leave. It
@@ -31,8 +31,10 @@ class SuccessionReplay {
   uint64_t generation() const { return generation_; }  // The successor's.
   // The highest generation of which an archiver has a log.
   uint64_t last_started() const { return last_started_; }
-  // Requires: it has replayed.
-  GuestSpec successor() const;
+  // Whether most of `set` have answered choose() that they have nothing of the ordered succession.
+  bool is_lost_by(const std::vector<ArchiverAddress>& set) const;
+  // Requires: it has replayed. If the guest `has_moved` on from a file, this one is a fork.
+  GuestSpec successor(bool has_moved) const;
 
  private:
   struct Replayed {
@@ -43,11 +45,14 @@ class SuccessionReplay {
   using Summaries = archive::ArchiverPoll::Answers<archive::AskSeal>;
   using Witnesses = std::vector<std::pair<ArchiverAddress, archive::ReplayPoint>>;
 
+  Outcome<> check_knows_every_namesake(const Successions& answers,
+                                       std::optional<GuestId> lost) const;
   Outcome<> choose_succession(const Successions& answers);
   void go_by_roster(Done<> done);
   void note_generations(const archive::SuccessionSummary& summary);
   Outcome<> check_witnesses(size_t count) const;
   void choose_replayers(const Summaries& summaries, const Done<>& done);
+  void find_end_of_that_time(const Done<>& done);
   void ask_next_replayer(const Done<>& done);
 
   const cluster::Context& context_;
@@ -58,7 +63,8 @@ class SuccessionReplay {
   size_t set_size_ = 0;
   std::vector<ArchiverAddress> members_;    // Of the set. Those that are silent are left out.
   std::vector<ArchiverAddress> strangers_;  // Members that are not known to be on its Roster.
-  bool has_quorum_ = false;                 // Of witnesses. Otherwise it was forced.
+  std::set<std::string> empty_handed_;
+  bool has_quorum_ = false;  // Of witnesses. Otherwise it was forced.
   uint64_t generation_ = 0;
   uint64_t last_started_ = 0;
   archive::AskReplay question_;

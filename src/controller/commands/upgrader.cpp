@@ -5,6 +5,7 @@
 #include "common/base/hash.h"
 #include "common/model/seat_change.h"
 #include "common/spec/slips.h"
+#include "controller/commands/hold_change.h"
 #include "controller/commands/spec_check.h"
 #include "controller/placement/room.h"
 #include "controller/placement/spare_room.h"
@@ -180,6 +181,11 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
   spec.upgrade->nonce = nonce_of(order);
   if (!spec.first_revision) spec.first_revision = revision_of(spec);
   record.upgrade_id = order.id;
+  // A fork that could make no calls had no review. Its original may have been allowed some later.
+  if (spec.archive.value.restored_as == RestoredAs::kFork && spec.allowed_calls.empty() &&
+      !order.upgrade.to.allowed_calls.empty()) {
+    begin_doubt_of_keys(spec);
+  }
 
   GuestSpec next = revised(spec, spec.upgrade->to);
   next.upgrade.reset();

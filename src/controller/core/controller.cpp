@@ -254,8 +254,13 @@ void Controller::upgrade(UpgradeOrder order, Done<GuestStatus> done) {
 }
 
 void Controller::stop(const std::string& name, const std::optional<std::string>& tenant,
-                      Done<> done, const Actor& by, bool is_forced) {
-  if (takes_command(done)) leader_->commands().stop(name, tenant, std::move(done), by, is_forced);
+                      Done<> done, const Actor& by, const StopTerms& terms) {
+  if (takes_command(done)) leader_->commands().stop(name, tenant, std::move(done), by, terms);
+}
+
+void Controller::find_final_backup(const std::string& state,
+                                   const std::optional<std::string>& tenant, Done<> done) {
+  if (takes_command(done)) leader_->commands().find_final_backup(state, tenant, std::move(done));
 }
 
 void Controller::move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,

@@ -14,6 +14,7 @@
 #include "cluster/membership/uplink.h"
 #include "controller/commands/hold_change.h"
 #include "controller/commands/status_snapshot.h"
+#include "controller/commands/stop_terms.h"
 #include "controller/core/election.h"
 #include "controller/state/failure_detector.h"
 #include "controller/state/lasting_memory.h"
@@ -76,7 +77,10 @@ class Controller {
   // Done once the guest can confirm nothing more, and is deleted. It is refused if the guest may
   // serve on, cut off. With a `tenant`, another's guest is not found.
   void stop(const std::string& name, const std::optional<std::string>& tenant, Done<> done,
-            const Actor& by = {}, bool is_forced = false);
+            const Actor& by = {}, const StopTerms& terms = {});
+  // Succeeds if a guest was stopped with that state: see FinalBackups.
+  void find_final_backup(const std::string& state, const std::optional<std::string>& tenant,
+                         Done<> done);
   // Done once it serves there.
   void move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,
             const Actor& by = {});

@@ -63,6 +63,7 @@ void Election::consider(Incumbent incumbent) {
 void Election::stand(const Store::Item& seen, PulseRecord pulse, std::string reason) {
   standing_ = true;
   pulse.leader = self_.incarnation;
+  pulse.calendar = context_.loop.wall_time();
   const auto count = [this, pulse,
                       reason = std::move(reason)](const Result<Store::Outcome>& outcome) {
     standing_ = false;

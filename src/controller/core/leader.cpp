@@ -4,6 +4,7 @@
 
 #include "cluster/records/keys.h"
 #include "controller/policy/timings.h"
+#include "controller/state/agreed_calendar.h"
 
 namespace tercet::controller {
 
@@ -37,14 +38,14 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       quarantine_(context, {mirror, chain_, state_, health_, names_, actions_}),
       damaged_(mirror),
       shares_(context, mirror, chain_, state_, quotas_),
-      stopper_(context,
-               {detector, chain_, state_, gateways_, names_, shares_, actions_, archivers_}),
+      stopper_(context, {detector, chain_, state_, gateways_, names_, shares_, actions_, archivers_,
+                         backups_, health_}),
       env_keys_(context, {detector, state_, modules_.courier()}),
       deadlines_(context, mirror, chain_, state_),
       kept_specs_(context, mirror, detector, state_, modules_),
       deployer_(context, detector, chain_, state_, modules_,
-                {quotas_, names_, shares_, deadlines_, kept_specs_, formats_, stopper_, archivers_,
-                 rebuilder_, house_check, withdrawals_},
+                {backups_, quotas_, names_, shares_, deadlines_, kept_specs_, formats_, stopper_,
+                 archivers_, rebuilder_, house_check, withdrawals_},
                 health_, defragmenter_, standbys_, actions_),
       kept_(context, mirror, state_, memory, stops_),
       rebuilder_(context, {mirror, detector, chain_, state_, health_, modules_, actions_, memory,
@@ -55,8 +56,9 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
                 damaged_),
       waiters_(context.loop, state_, reporter_),
       upgrader_(context, chain_, state_, modules_, quotas_, archivers_, reporter_, actions_),
-      commands_(context, {mirror, detector, chain_, state_, health_, seats_, gateways_, deployer_,
-                          stopper_, kept_, quotas_, waiters_, actions_, quarantine_, lasting_}) {
+      commands_(context,
+                {mirror, detector, chain_, state_, health_, seats_, gateways_, deployer_, stopper_,
+                 backups_, kept_, quotas_, waiters_, actions_, quarantine_, lasting_}) {
   detector.begin_term(
       term, {.on_change = std::bind_front(&Leader::follow_node, this),
              .on_reports = std::bind_front(&Leader::take_reports, this),
@@ -161,10 +163,15 @@ void Leader::tick() {
     sweeper_.tick();
     archivers_.tick();
     archive_restorer_.tick();
+    site_restorer_.tick(archive_restorer_.is_at_work());
   } else if (chain_.stuck()) {
     deployer_.cancel_all(check_writable().error());
     stopper_.withdraw_all(check_writable().error());
     rebuilder_.cancel(check_writable().error());
+  }
+  if (now >= next_calendar_) {
+    next_calendar_ = now + 1s;
+    chain_.set_calendar(agreed_calendar(context_.loop, state_, detector_));
   }
   waiters_.poll();
   upgrader_.tick();

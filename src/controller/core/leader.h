@@ -83,6 +83,7 @@ class Leader {
   RealTime in_touch_at_;
   RealTime ticked_at_;
   RealTime waking_until_;
+  RealTime next_calendar_;
   bool ready_ = false;
   bool deposed_ = false;
 
@@ -106,6 +107,7 @@ class Leader {
   DamagedRecords damaged_;
   SlipShares shares_;
   ArchiverSets archivers_{context_, mirror_, state_};
+  FinalBackups backups_{context_, mirror_, chain_};
   Stopper stopper_;
   EnvKeyKeeper env_keys_;
   DeadlineKeeper deadlines_;
@@ -119,9 +121,10 @@ class Leader {
   ServingWaiters waiters_;
   Upgrader upgrader_;
   CommandHandler commands_;
-  ArchiveRestorer archive_restorer_{
-      context_, {mirror_, chain_, state_, archivers_, kept_specs_, stopper_, deployer_, waiters_}};
   SiteRestorer site_restorer_{context_, {mirror_, chain_, state_, archivers_, quotas_, lasting_}};
+  ArchiveRestorer archive_restorer_{context_,
+                                    {mirror_, chain_, state_, archivers_, kept_specs_, stopper_,
+                                     deployer_, waiters_, backups_, site_restorer_}};
 };
 
 }  // namespace tercet::controller

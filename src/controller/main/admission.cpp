@@ -244,7 +244,9 @@ void mark_as_restored(Deployment& deployment, Format written_in, bool continues)
   deployment.spec.format = deployment.least_format = written_in;
   settings.restored_as =
       continues && format_rules::has_archive(written_in) ? RestoredAs::kMove : RestoredAs::kFork;
-  if (!continues && !deployment.spec.allowed_calls.empty()) settings.hold = Hold::kReview;
+  if (!settings.knows_its_past() && !deployment.spec.allowed_calls.empty())
+    settings.hold = Hold::kReview;
+  deployment.waives_review = continues;
 }
 
 }  // namespace

@@ -21,17 +21,27 @@ void serve_archive_verbs(ManagementApi& api, GuestVerbs& guests) {
     controller.restore_from_archive(std::move(order), guests.when_deployed(call, call.name));
   });
 
-  const auto serve_change = [&](const auto& verb, const HoldChange& change) {
-    api.serve(verb, [&api, change](auto& call) {
-      const Outcome<GuestStatus> guest = api.find_sound_guest(call);
-      if (!guest) return api.refuse(call, guest.error());
-      api.controller().change_hold(call.name, change, call.done, call.by);
-    });
+  const auto change_hold = [&api](const auto& call, HoldChange change, const std::string& from,
+                                  const std::string& to) {
+    if (to.size() > api::HoldRequest::kLongestHolder) return call.refuse(400, "holder is too long");
+    const Outcome<GuestStatus> guest = api.find_sound_guest(call);
+    if (!guest) return api.refuse(call, guest.error());
+    change.from = from;
+    change.to = to;
+    api.controller().change_hold(call.name, change, call.done, call.by);
   };
-  serve_change(verbs::kDrainGuest, HoldChange::begin(Hold::kDraining));
-  serve_change(verbs::kBeginReview, HoldChange::begin(Hold::kStopping));
-  serve_change(verbs::kEndReview, HoldChange::release());
-  serve_change(verbs::kAcceptKeys, HoldChange::accept_keys());
+  api.serve(verbs::kDrainGuest, [=](auto& call) {
+    change_hold(call, HoldChange::begin(Hold::kDraining), {}, call.request.holder);
+  });
+  api.serve(verbs::kBeginReview, [=](auto& call) {
+    change_hold(call, HoldChange::begin(Hold::kStopping), call.request.holder, call.request.holder);
+  });
+  api.serve(verbs::kEndReview,
+            [=](auto& call) { change_hold(call, HoldChange::release(), call.request.holder, {}); });
+  api.serve(verbs::kAcceptKeys,
+            [=](auto& call) { change_hold(call, HoldChange::accept_keys(), {}, {}); });
+  api.serve(verbs::kFinalBackup,
+            [&](auto& call) { controller.find_final_backup(call.name, call.tenant, call.done); });
 
   api.serve(verbs::kRestoreSite, [&](auto& call) {
     controller.restore_site([done = call.done](const Outcome<std::vector<ArchivedGuest>>& lost) {

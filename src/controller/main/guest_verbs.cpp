@@ -11,8 +11,8 @@ GuestVerbs::GuestVerbs(ManagementApi& api, HouseRules rules) : api_(api), rules_
   controller_.set_house_check(std::bind_front(check_house_rules, rules_));
   api.serve(verbs::kDeploy, [this](auto& call) { deploy(call); });
   api.serve(verbs::kUpgrade, [this](auto& call) { upgrade(call); });
-  api.serve(verbs::kStop, [this](auto& call) { stop(call, false); });
-  api.serve(verbs::kStopProtected, [this](auto& call) { stop(call, true); });
+  api.serve(verbs::kStop, [this](auto& call) { stop(call, call.request, false); });
+  api.serve(verbs::kStopProtected, [this](auto& call) { stop(call, call.request, true); });
   api.serve(verbs::kBackUp, [this](auto& call) { back_up(call); });
   api.serve(verbs::kDownloadPiece, [this](auto& call) { transfers_.send_piece(call); });
   api.serve(verbs::kUploadPiece,
@@ -24,7 +24,13 @@ GuestVerbs::GuestVerbs(ManagementApi& api, HouseRules rules) : api_(api), rules_
   });
 }
 
-void GuestVerbs::stop(const node::Exchange& exchange, bool even_if_protected) {
+void GuestVerbs::stop(const node::Exchange& exchange, const api::StopRequest& asked,
+                      bool even_if_protected) {
+  const std::string& state = asked.final_state;
+  const bool is_hash =
+      state.size() == 64 && state.find_first_not_of("0123456789abcdef") == std::string::npos;
+  if (!state.empty() && (asked.holder.empty() || !is_hash))
+    return exchange.refuse(400, "final_state must be a SHA-256 in hex, and goes with holder");
   // An earlier stop may not have reached etcd, and the next leader would then have the guest.
   if (const Outcome<> able = controller_.check_writable(); !able)
     return api_.refuse(exchange, able.error());
@@ -37,7 +43,7 @@ void GuestVerbs::stop(const node::Exchange& exchange, bool even_if_protected) {
                          exchange.name));
   }
   controller_.stop(exchange.name, exchange.tenant, api_.answer(exchange), exchange.by,
-                   /*is_forced=*/exchange.query == "?force=true");
+                   {exchange.query == "?force=true", asked.holder, asked.final_state});
 }
 
 // The state of the largest guest that the caller may deploy.

@@ -24,7 +24,7 @@ class GuestVerbs {
   void deploy(const node::Exchange& exchange, std::shared_ptr<const Bytes> origin = nullptr);
   // For a restore, `origin` is the upload that the exchange names.
   void check_and_deploy(const node::Exchange& exchange, std::shared_ptr<const Bytes> origin);
-  void stop(const node::Exchange& exchange, bool even_if_protected);
+  void stop(const node::Exchange& exchange, const api::StopRequest& asked, bool even_if_protected);
   void back_up(const node::Exchange& exchange);
   size_t largest_upload(const node::Exchange& exchange) const;
   void upgrade(const node::Exchange& exchange);

@@ -91,6 +91,9 @@ class ManagementApi {
       TERCET_TRY(json::check_members(*given, {}));
       return Body{};
     } else {
+      if constexpr (requires { Body::kIsOptional; }) {
+        if (text.empty()) return Body{};
+      }
       return json::parse_strictly<Body>(text);
     }
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "common/base/time.h"
 #include "controller/policy/node_load.h"
@@ -31,6 +32,8 @@ struct NodeStatus {
   // A commit has come after one of those, as it would not after one of a former etcd.
   bool is_of_this_etcd = false;
   NodeLoad load;
+  std::optional<WallTime> calendar;  // What it last showed,
+  RealTime calendar_heard_at;        // and when.
 };
 
 }  // namespace tercet::controller

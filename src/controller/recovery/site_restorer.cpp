@@ -1,10 +1,13 @@
 #include "controller/recovery/site_restorer.h"
 
+#include "cluster/archive/site_list.h"
 #include "cluster/records/keys.h"
 #include "controller/recovery/lost_records.h"
 
 namespace tercet::controller {
 namespace {
+
+constexpr Duration kPatienceForLostGuests = 10min;
 
 // One copy of each, newest site first. An archiver that was down has an older copy.
 std::vector<archive::SiteRecords> newest_copies(
@@ -21,27 +24,105 @@ std::vector<archive::SiteRecords> newest_copies(
       }
     }
   }
+  std::set<std::string> marks;
+  for (const archive::SiteRecords& site : sites) {
+    for (const auto& [key, value] : site.records) marks.insert(key);
+  }
+  for (archive::SiteRecords& site : sites) {
+    auto progress = archive::WatchProgress::of(site);
+    for (const auto& [archiver, copies] : answers) {
+      const auto copy = std::ranges::find(copies, site.site, &archive::SiteRecords::site);
+      if (copy != copies.end())
+        std::ranges::move(archive::WatchProgress::of(*copy).unseen,
+                          std::back_inserter(progress.unseen));
+    }
+    std::move(progress).store_in(site);
+    std::erase_if(site.guests, [&](const auto& guest) {
+      return marks.contains(cluster::keys::taken_over(site.site, guest.succession));
+    });
+  }
   std::ranges::sort(sites, std::greater(), &archive::SiteRecords::written);
   return sites;
 }
 
 }  // namespace
 
+SiteRestorer::SiteRestorer(const cluster::Context& context, const Dependencies& parts)
+    : context_(context), parts_(parts) {
+  if (parts.mirror.get(cluster::keys::kRestoringSite).value)
+    expected_until_ = context.loop.now() + kPatienceForLostGuests;
+}
+
+void SiteRestorer::ask(std::function<void(const Answers&)> then) {
+  const auto poll = polls_.emplace(polls_.end());
+  *poll = archive::ArchiverPoll::ask(context_.loop, context_.network, parts_.archivers.all(),
+                                     archive::AskFormerSites{}, 3s,
+                                     [this, poll, then = std::move(then)](const Answers& answers) {
+                                       const auto ended = std::move(*poll);
+                                       polls_.erase(poll);
+                                       then(answers);
+                                     });
+}
+
 void SiteRestorer::start(Done<std::vector<ArchivedGuest>> done) {
   if (done_) return done(refuse(Refusal::Kind::kNotYet, "the site is being restored: try again"));
   done_ = std::move(done);
-  poll_ = archive::ArchiverPoll::ask(
-      context_.loop, context_.network, parts_.archivers.all(), archive::AskFormerSites{}, 3s,
-      [this](const Answers& answers) {
-        parts_.chain.when_committed(
-            [guests = restore(answers), tell = std::exchange(done_, nullptr)](Outcome<> committed) {
-              tell(committed.and_then([&] { return guests; }));
-            });
-      });
+  ask([this](const Answers& answers) {
+    parts_.chain.when_committed(
+        [guests = restore(answers), tell = std::exchange(done_, nullptr)](Outcome<> committed) {
+          tell(committed.and_then([&] { return guests; }));
+        });
+  });
+}
+
+void SiteRestorer::find_lost(const std::string& name,
+                             std::function<void(std::optional<GuestId>)> done) {
+  ask([this, name, done = std::move(done)](const Answers& answers) {
+    const std::vector<archive::SiteRecords> sites = newest_copies(answers);
+    const std::vector<ArchivedGuest> missing = missing_from(sites);
+    const auto found = std::ranges::find(missing, name, &ArchivedGuest::name);
+    if (found == missing.end()) return done(std::nullopt);
+    expect_guests_of(sites);
+    done(found->succession);
+  });
+}
+
+void SiteRestorer::expect_guests_of(const std::vector<archive::SiteRecords>& sites) {
+  for (const archive::SiteRecords& site : sites) {
+    for (const auto& guest : site.guests)
+      expected_[cluster::keys::taken_over(site.site, guest.succession)] = guest;
+  }
+  if (expected_.empty()) return;
+  if (!expected_until_) parts_.chain.append({{cluster::keys::kRestoringSite, "{}"}});
+  expected_until_ = context_.loop.now() + kPatienceForLostGuests;
+}
+
+void SiteRestorer::tick(bool is_restoring) {
+  const RealTime now = context_.loop.now();
+  if (!expected_until_) return;
+  const size_t come_back = std::erase_if(expected_, [&](const auto& each) {
+    if (!is_back(each.second)) return false;
+    parts_.chain.append({{each.first, "{}"}});
+    return true;
+  });
+  if (now >= *expected_until_ || (come_back > 0 && expected_.empty())) {
+    expected_.clear();
+    expected_until_.reset();
+    return parts_.chain.append({{cluster::keys::kRestoringSite, std::nullopt}});
+  }
+  if (is_restoring) expected_until_ = now + kPatienceForLostGuests;
+  // An earlier leader wrote the mark.
+  if (!expected_.empty() || !polls_.empty() || now < next_look_) return;
+  next_look_ = now + 1s;
+  ask([this](const Answers& answers) {
+    expect_guests_of(newest_copies(answers));
+    if (expected_until_ && !answers.empty() && expected_.empty())
+      expected_until_ = context_.loop.now();
+  });
 }
 
 void SiteRestorer::cancel(const Refusal& why) {
-  poll_.reset();
+  polls_.clear();
   if (done_) std::exchange(done_, nullptr)(tl::unexpected(why));
 }
 
@@ -55,14 +136,23 @@ Outcome<std::vector<ArchivedGuest>> SiteRestorer::restore(const Answers& answers
   const auto newest = std::ranges::find_if(
       sites, [](const auto& site) { return !site.records.empty() || !site.guests.empty(); });
   if (newest != sites.end()) put_back_records(*newest);
+  expect_guests_of(sites);
+  return missing_from(sites);
+}
 
+bool SiteRestorer::is_back(const archive::SiteRecords::Guest& guest) const {
+  const Guest* listed = parts_.state.find(guest.name);
+  return listed && succession_of(listed->record.spec) == guest.succession;
+}
+
+std::vector<ArchivedGuest> SiteRestorer::missing_from(
+    const std::vector<archive::SiteRecords>& sites) const {
   std::vector<ArchivedGuest> guests;
   std::set<std::string> names;
   for (const archive::SiteRecords& site : sites) {
-    for (const auto& [name, succession] : site.guests) {
-      const Guest* listed = parts_.state.find(name);
-      if (listed && succession_of(listed->record.spec) == succession) continue;
-      if (names.insert(name).second) guests.push_back({name, succession});
+    for (const auto& guest : site.guests) {
+      if (!is_back(guest) && names.insert(guest.name).second)
+        guests.push_back({guest.name, guest.succession});
     }
   }
   return guests;

@@ -273,6 +273,10 @@ void ClusterState::revise(GuestRecord record, Assignment assignment, ByteView to
   Guest& guest = guests_.at(record.spec.id);
   // Or its hosts would take this etcd for an old one.
   note_ended_upgrade(record.spec, last_ended_upgrade(guest.record.spec));
+  if (record.upgrade_id != guest.record.upgrade_id ||
+      record.spec.caller_token_hash != guest.record.spec.caller_token_hash) {
+    record.holder.clear();
+  }
   GuestSpec seeded = record.spec;
   if (!record.key_seed.empty()) seeded.inherited_key_seed = {record.key_seed};
   note_text_of_token(seeded, token, assignment.known_tokens);

@@ -34,6 +34,8 @@ const RecordKind* record_kind_of(const std::string& key) {
       {keys::kShares, check_parses<SharesRecord>, kByTheLeader},
       {keys::kHeldNames, check_parses<HeldNameRecord>, "it is deleted when the hold ends"},
       {keys::kArchivers, check_parses<ArchiverRecord>, kByItsNode},
+      {keys::kFinalBackups, check_parses<FinalBackupRecord>,
+       "that backup is restored only with a review"},
       {keys::kRestores, check_parses<RestoreRecord>,
        "repeat that `tercet restore`, with --replace"},
       {keys::kModules, check_parses<ModuleRecord>, "the module is kept: deploy it again"},

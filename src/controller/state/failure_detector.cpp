@@ -236,6 +236,10 @@ void FailureDetector::receive(uint64_t number, const SharedBytes& message) {
     member->late_term = late->term;
     member->complained_at = connection.heard_at;
   }
+  if (const auto* reading = std::get_if<CalendarReading>(&*decoded); reading && member) {
+    member->calendar = reading->now;
+    member->calendar_heard_at = context_.loop.received_at();
+  }
   if (!member || term_ == 0) return;
   if (const auto* keys = std::get_if<EnvKeys>(&*decoded)) handler_.on_env_keys(from, *keys);
   if (from.role == Role::kHost) {

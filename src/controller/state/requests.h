@@ -56,6 +56,7 @@ struct Deployment {
   Actor by;                  // The operator is held to no quota but a tenant's number of guests.
   std::string caller_token;  // The text of a new one. It is not stored.
   std::optional<GuestId> replaces;  // The guest of that name, which the Stopper holds.
+  bool waives_review = false;       // It counts only in a cluster whose format has no reviews.
 };
 
 // What the operator has laid down for every guest that a tenant starts. It may narrow `spec`. A

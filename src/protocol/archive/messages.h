@@ -110,8 +110,8 @@ struct SuccessionSummary {
   WallTime born;                          // Its newest guest.
   uint64_t generation = 0;                // Older ones are refused.
   std::optional<ReplayPoint> replayable;  // Empty until this archiver has caught up.
-  bool has_the_time = false;              // That AskSuccessions names.
-  bool is_copy = false;  // `replayable` is from S3 or a damaged journal: no witness.
+  bool has_the_time = false;  // That AskSuccessions names. `replayable` then ends its run.
+  bool is_copy = false;       // `replayable` is from S3 or a damaged journal: no witness.
 
   TERCET_FIELDS(succession, tenant, born, generation, replayable, has_the_time, is_copy)
 };
@@ -206,7 +206,7 @@ struct AskReplay {
     TERCET_FIELDS(failure, spec)
   };
   GuestId succession;
-  ReplayPoint at_least;           // For a continuation.
+  ReplayPoint at_least;           // Unless the log goes on past `until`.
   std::optional<WallTime> until;  // For a fork.
   TERCET_FIELDS(succession, at_least, until)
 };

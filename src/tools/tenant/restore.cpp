@@ -6,6 +6,7 @@
 #include "tools/tenant/commands.h"
 #include "tools/tenant/partner_options.h"
 #include "tools/tenant/restore_archive.h"
+#include "tools/tenant/review.h"
 #include "tools/tenant/secrets.h"
 
 namespace tercet::cli {
@@ -88,9 +89,15 @@ Result<> restore(const client::Cluster& cluster, RestoreArguments options) {
   TERCET_TRY(file);
   Result<api::BackupFile> backup = api::BackupFile::parse(*file);
   if (!backup) return fail("cannot restore {}: {}", options.file, harmless(backup.error().message));
-  // Earlier formats do not say how their files were made.
-  if (options.chosen.continues && !backup->settings.continues &&
-      format_rules::has_archive(backup->format)) {
+  const bool can_be_final = format_rules::has_archive(backup->format);
+  if (options.chosen.continues && !can_be_final && !options.archived.force) {
+    return fail(
+        "{} is of format {}, which had no `tercet stop --backup`, so it may lack calls that its "
+        "guest made. Leave --continue out, and review the calls with `tercet calls`",
+        options.file, number_of(backup->format));
+  }
+  if (options.chosen.continues && can_be_final && !backup->settings.continues &&
+      !is_final(cluster, *backup)) {
     return fail(
         "{} may lack calls that its guest made, since it is not from `tercet stop --backup`, or is "
         "of a fork. Leave --continue out, and review the calls with `tercet calls`",
@@ -124,7 +131,8 @@ Result<> run_restore(const std::function<Result<client::Cluster>()>& open, const
   if (options.archived.replace && !options.from_archive)
     return fail("--replace goes with --from-archive");
   if (!options.file.empty()) {
-    if (options.archived.force) return fail("--force goes with --from-archive or --site");
+    if (options.archived.force && !options.chosen.continues)
+      return fail("--force goes with --from-archive, --site or --continue");
     return open().and_then(
         [&](const client::Cluster& cluster) { return restore(cluster, options); });
   }

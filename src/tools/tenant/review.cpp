@@ -1,10 +1,13 @@
 #include "tools/tenant/review.h"
 
+#include <filesystem>
+#include <random>
 #include <thread>
 
 #include "cluster/api/backup_file.h"
 #include "common/base/clock.h"
 #include "common/base/files.h"
+#include "common/base/hash.h"
 #include "guest/replica/state_export.h"
 #include "tools/command/common.h"
 
@@ -32,20 +35,23 @@ Result<HeldCallsView> await_gateway(const client::Cluster& cluster, const std::s
 // Empty if the backup has an open call that may have been sent. A restore would not know its
 // outcome.
 Result<std::optional<api::BackupFile>> try_complete_backup(const client::Cluster& cluster,
-                                                           const std::string& name) {
+                                                           const std::string& name,
+                                                           const api::HoldRequest& own) {
   const auto await_calm = [&](const std::string& hold, Duration patience) {
     return await_gateway(cluster, name, patience, [&](const HeldCallsView& view) {
       return (view.hold == hold || view.hold == "review") && !view.has_open_work;
     });
   };
   // A request that is still open after this is in the backup, and goes on after the restore.
-  TERCET_TRY(cluster.call(api::verbs::kDrainGuest, name));
+  TERCET_TRY(cluster.call(api::verbs::kDrainGuest, name, own));
   TERCET_TRY(await_calm("draining", kOpenWorkPatience));
-  TERCET_TRY(cluster.call(api::verbs::kBeginReview, name));
+  TERCET_TRY(cluster.call(api::verbs::kBeginReview, name, own));
   const Result<HeldCallsView> before = await_calm("stopping", kOpenCallPatience);
   TERCET_TRY(before);
   if (before->hold != "stopping" && before->hold != "review")
     return fail("the gateway of {} has not held it: see `tercet status`", name);
+  // A repeat succeeds once the gateway has this very hold. What it showed may be an earlier one.
+  TERCET_TRY(cluster.call(api::verbs::kBeginReview, name, own));
 
   Result<api::BackupFile> backup = cluster.back_up(name).and_then(api::BackupFile::parse);
   TERCET_TRY(backup);
@@ -54,6 +60,8 @@ Result<std::optional<api::BackupFile>> try_complete_backup(const client::Cluster
   const Result<HeldCallsView> after =
       await_gateway(cluster, name, kHoldPatience, &HeldCallsView::awaits_review);
   TERCET_TRY(after);
+  // Another command may have taken over, and written the same file.
+  TERCET_TRY(cluster.call(api::verbs::kBeginReview, name, own));
   const bool is_complete =
       after->hold == "stopping" &&
       std::ranges::includes(after->unsent, replica::unanswered_calls_of_export(backup->state));
@@ -61,7 +69,52 @@ Result<std::optional<api::BackupFile>> try_complete_backup(const client::Cluster
   return std::nullopt;
 }
 
+Result<> release(const client::Cluster& cluster, const std::string& name,
+                 const api::HoldRequest& hold) {
+  TERCET_TRY(cluster.call(api::verbs::kEndReview, name, hold));
+  TERCET_TRY(
+      await_gateway(cluster, name, kHoldPatience, std::not_fn(&HeldCallsView::awaits_review)));
+  return {};
+}
+
+Result<> write_backup(const std::string& file, const BackupPassword& password, Bytes backup) {
+  return password.encrypt(std::move(backup)).and_then([&](const Bytes& content) {
+    return write_private_file(file, content);
+  });
+}
+
+// A file says that it lacks nothing only once its guest is known to be gone.
+Result<> write_as_final(const std::string& file, const BackupPassword& password,
+                        api::BackupFile backup) {
+  backup.settings.continues = true;
+  const Result<> written = write_backup(file, password, std::move(backup).print());
+  if (written) return {};
+  return fail("{}. The guest is stopped, and {} is whole: repeat this command to mark it as final",
+              written.error().message, file);
+}
+
+// What an earlier run of the command has written, if it did not live to hear of its stop.
+std::optional<api::BackupFile> read_unmarked_backup(const client::Cluster& cluster,
+                                                    const std::string& name,
+                                                    const std::string& file,
+                                                    const BackupPassword& password) {
+  if (std::error_code error; !std::filesystem::is_regular_file(file, error)) return std::nullopt;
+  Result<api::BackupFile> backup =
+      read_file(file)
+          .and_then(std::bind_front(&BackupPassword::decrypt, &password))
+          .and_then(api::BackupFile::parse);
+  if (!backup || backup->settings.name != name || backup->settings.continues ||
+      !is_final(cluster, *backup)) {
+    return std::nullopt;
+  }
+  return std::move(*backup);
+}
+
 }  // namespace
+
+bool is_final(const client::Cluster& cluster, const api::BackupFile& backup) {
+  return cluster.call(api::verbs::kFinalBackup, to_hex(sha256(backup.state))).has_value();
+}
 
 Result<> check_review_is_over(const client::Cluster& cluster, const std::string& name) {
   const Result<api::GuestView> guest = cluster.call(api::verbs::kGuest, name);
@@ -83,10 +136,7 @@ Result<> check_review_is_over(const client::Cluster& cluster, const std::string&
 }
 
 Result<> end_review(const client::Cluster& cluster, const std::string& name) {
-  TERCET_TRY(cluster.call(api::verbs::kEndReview, name));
-  TERCET_TRY(
-      await_gateway(cluster, name, kHoldPatience, std::not_fn(&HeldCallsView::awaits_review)));
-  return {};
+  return release(cluster, name, {});
 }
 
 Result<> accept_keys(const client::Cluster& cluster, const std::string& name) {
@@ -97,34 +147,37 @@ Result<> accept_keys(const client::Cluster& cluster, const std::string& name) {
 
 Result<> back_up_and_stop(const client::Cluster& cluster, const std::string& name,
                           const std::string& file, const BackupPassword& password,
-                          const std::function<Result<>()>& stop) {
+                          const std::function<Result<>(const api::StopRequest&)>& stop) {
   const Result<api::GuestView> before = cluster.call(api::verbs::kGuest, name);
-  TERCET_TRY(before);
-  const auto write = [&](Bytes backup) {
-    return password.encrypt(std::move(backup)).and_then([&](const Bytes& content) {
-      return write_private_file(file, content);
-    });
-  };
+  if (!before) {
+    auto earlier = read_unmarked_backup(cluster, name, file, password);
+    if (!earlier || cluster.guest(name)) return tl::unexpected(before.error());
+    return write_as_final(file, password, std::move(*earlier));
+  }
+  std::random_device entropy;
+  const api::HoldRequest own{fmt::format("{:08x}{:08x}", entropy(), entropy())};
+  std::optional<api::BackupFile> last;
   Result<> done = [&]() -> Result<> {
     for (int tries = 0; tries < kBackupTries; ++tries) {
-      auto backup = try_complete_backup(cluster, name);
+      auto backup = try_complete_backup(cluster, name, own);
       TERCET_TRY(backup);
       if (!*backup) continue;
-      const Bytes complete = std::move(**backup).print();
-      TERCET_TRY(write(complete));
-      Result<> stopped = stop();
-      if (stopped) return {};
-      // The guest is to serve on, so the file must no longer say that it lacks nothing.
-      api::BackupFile ordinary = api::BackupFile::parse(complete).value();
-      ordinary.settings.continues = false;
-      TERCET_TRY(write(std::move(ordinary).print()));
-      return stopped;
+      api::StopRequest request{own};
+      if (std::exchange((*backup)->settings.continues, false)) {
+        last = **backup;
+        request.final_state = to_hex(sha256(last->state));
+      }
+      TERCET_TRY(write_backup(file, password, std::move(**backup).print()));
+      return stop(request);
     }
     return fail("each backup of {} had a call under way: see `tercet status`, and try again", name);
   }();
-  if (done || before->awaits_review || end_review(cluster, name)) return done;
-  return fail("{}. If it is still held, `tercet calls {} --release` lets it serve",
-              done.error().message, name);
+  if (done) return last ? write_as_final(file, password, std::move(*last)) : done;
+  if (!before->awaits_review && release(cluster, name, own)) return done;
+  return fail(
+      "{}. Repeat this command to finish. If {} is still held, `tercet calls {} --release` lets it "
+      "serve instead",
+      done.error().message, name, name);
 }
 
 }  // namespace tercet::cli

@@ -17,6 +17,8 @@ Result<> accept_keys(const client::Cluster& cluster, const std::string& name);
 // until `stop`, so the file lacks nothing. If either fails, the guest serves on.
 Result<> back_up_and_stop(const client::Cluster& cluster, const std::string& name,
                           const std::string& file, const BackupPassword& password,
-                          const std::function<Result<>()>& stop);
+                          const std::function<Result<>(const api::StopRequest&)>& stop);
+// Whether this cluster has stopped a guest with that state, whatever its file says.
+bool is_final(const client::Cluster& cluster, const api::BackupFile& backup);
 
 }  // namespace tercet::cli

@@ -54,15 +54,15 @@ void add_stop(Command root) {
       return fail("--password-file goes with --backup");
     TERCET_TRY(confirm(options));
     TERCET_TRY(options.password.read());
-    const auto stop = [&] {
+    const auto stop = [&](const api::StopRequest& request) {
       auto verb = options.unprotect ? api::verbs::kStopProtected : api::verbs::kStop;
       const std::string pattern =
           fmt::format("{}{}", verb.pattern, options.force ? "?force=true" : "");
       verb.pattern = pattern.c_str();
       // The archivers first reread all of a large ledger.
-      return cluster.call(verb, options.name, {}, /*timeout=*/2h);
+      return cluster.call(verb, options.name, request, /*timeout=*/2h);
     };
-    TERCET_TRY(options.backup.empty() ? stop()
+    TERCET_TRY(options.backup.empty() ? stop({})
                                       : back_up_and_stop(cluster, options.name, options.backup,
                                                          options.password, stop));
     return fmt::format("Stopped {}.", options.name);

@@ -27,8 +27,8 @@ void check_records(const std::string& path) {
 TEST(Golden, TheRecordsInEtcd) {
   check_records<HostRecord, GatewayRecord, ControllerRecord, KeptRecord, PulseRecord, GuestRecord,
                 PlacementRecord, ModuleRecord, TenantRecord, WithdrawnRecord, StoppedRecord,
-                SharesRecord, DeadlineRecord, QuotaRecord, HeldNameRecord, RestoreRecord,
-                BookRecord, ActionRecord>(GOLDEN_FILES "/etcd_records.json");
+                SharesRecord, DeadlineRecord, QuotaRecord, HeldNameRecord, FinalBackupRecord,
+                RestoreRecord, BookRecord, ActionRecord>(GOLDEN_FILES "/etcd_records.json");
 }
 
 }  // namespace

@@ -101,7 +101,8 @@ TEST_F(DamageInEtcd, OnlyAStopFreesTheNameEvenWithNoSoundReplicaConfig) {
     ASSERT_EQ(stop("shop").has_value(), !are_configs_damaged);
     if (are_configs_damaged) {
       EXPECT_TRUE(status("shop").is_quarantined);
-      ASSERT_TRUE(ask([&](auto done) { leader().stop("shop", {}, done, {}, /*is_forced=*/true); }));
+      ASSERT_TRUE(
+          ask([&](auto done) { leader().stop("shop", {}, done, {}, {.is_forced = true}); }));
     }
     EXPECT_TRUE(eventually([&] { return !hosts.at("h1").hosts(id); }));
     ASSERT_TRUE(deploy("shop", sound.assignment.seat_hosts()));

@@ -1,0 +1,3 @@
+package rand
+
+func (runtimeSource) Uint64() uint64 { return drawFromHost() }

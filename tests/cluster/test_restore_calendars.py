@@ -1,0 +1,38 @@
+"""One machine's calendar decides nothing in a restore."""
+
+import os
+from unittest import mock
+
+from harness import BUILD, fresh_key, request, wait_until, wasm
+from notifier_cases import Merchant
+from shops import ShopTest
+
+
+class WrongCalendars(ShopTest):
+    def put_two_days_ahead(self, *nodes):
+        self.cluster.kill(*nodes)
+        with mock.patch.dict(os.environ, LD_PRELOAD=str(BUILD / "tests/cluster/libcalendar_ahead.so")):
+            self.cluster.up()
+
+    def test_a_fast_leader_fires_no_timer_early(self):
+        cluster, merchant = self.start(hosts=3, machines=3, archivers=1), self.enterContext(Merchant())
+        cluster.run("deploy", "shop", wasm("notifier"), f"--env=HOOKS={merchant.origin}/hook", "--env=VERSION=1",
+                    "--allow-call", merchant.origin)
+        self.assertEqual(cluster.insist("shop", "POST", "/set", "late 3600000").status, 200)
+        self.put_two_days_ahead("c1")
+        cluster.run("restore", "shop", "--from-archive", "--replace")
+        cluster.insist("shop", "POST", "/set", "prompt 0")
+        wait_until("a timer that is due has fired", lambda: cluster.insist("shop", "POST", "/get", "prompt").body == b"1")
+        self.assertNotEqual(cluster.insist("shop", "POST", "/get", "late").body, b"1")
+
+    def test_a_slow_archiver_has_no_old_call_sent_again(self):
+        cluster, key = self.start(hosts=3, gateways=1, archivers=1), fresh_key()
+        url = self.open_shop("shop", "--key-lifetime=96h")
+        self.bank.held.add(1)
+        request("POST", url + "/charge", {"card": 1, "amount": 5}, key | {"Prefer": "respond-async"})
+        wait_until("the bank has the call", lambda: self.bank.arrivals)
+        cluster.run("stop", "shop", "--yes")
+        self.bank.held.clear()
+        self.put_two_days_ahead("c1", "g1", "h1", "h2", "h3")
+        cluster.run("restore", "shop", "--from-archive")
+        self.assertEqual((self.charge(1, key).status, self.bank.arrivals), (502, [1]))
