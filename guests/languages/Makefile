@@ -10,6 +10,7 @@ GUESTS += ledger-hono ledger-js javascript conformance hoarder notifier notifier
 GUESTS += crypto-c crypto-go crypto-js crypto-rust tokens-go tokens-js
 GUESTS += json-go json-js scans-go scans-js scans-rust
 GUESTS += books-c books-go books-js books-rust gatherer
+GUESTS += dice dice-c dice-go
 GUESTS += acquirer-go acquirer-ts fraud-rust
 
 .PHONY: all always
@@ -34,7 +35,7 @@ $(OUT)/ledger-go-%.wasm: always | $(OUT)
 	cd ledger-go && $(GO_BUILD) -tags $* -o $@ .
 $(OUT)/sdk-go.wasm $(OUT)/stock-go.wasm: $(OUT)/%-go.wasm: always | $(OUT)
 	cd $(TESTS)/servers && $(GO_BUILD) -tags $* -o $@ .
-$(OUT)/hoarder-go.wasm $(OUT)/jobs-go.wasm $(OUT)/notifier-go.wasm $(OUT)/teller-go.wasm: $(OUT)/%-go.wasm: always | $(OUT)
+$(OUT)/dice-go.wasm $(OUT)/hoarder-go.wasm $(OUT)/jobs-go.wasm $(OUT)/notifier-go.wasm $(OUT)/teller-go.wasm: $(OUT)/%-go.wasm: always | $(OUT)
 	cd $(TESTS)/servers && $(GO_BUILD) -o $@ ./$*
 
 # Debian's compiler and Debian's crates, so nothing is fetched.
@@ -77,6 +78,8 @@ $(OUT)/books-c.wasm: $(TESTS)/books/guest.c $(wildcard $(ROOT)/sdk/*.h) | $(OUT)
 	$(CLANG) -Wall -Wextra -Werror -I$(ROOT)/sdk $< -o $@
 $(OUT)/gatherer.wasm: $(TESTS)/books/gatherer.c $(wildcard $(ROOT)/sdk/*.h) | $(OUT)
 	$(CLANG) -Wall -Wextra -Werror -I$(ROOT)/sdk $< -o $@
+$(OUT)/dice-c.wasm: $(TESTS)/servers/dice.c $(ROOT)/sdk/tercet.h | $(OUT)
+	$(CLANG) -Wall -Wextra -Werror -I$(ROOT)/sdk $< -o $@
 $(OUT)/crypto-c.wasm: $(TESTS)/crypto/signer.c $(wildcard $(ROOT)/sdk/*.h) | $(OUT)
 	$(CLANG) -Wall -Wextra -Werror -I$(ROOT)/sdk $< -o $@
 
@@ -90,7 +93,7 @@ $(OUT)/javascript.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) $(TESTS)/javascript/guest.js $@
 $(OUT)/conformance.wasm: $(OUT)/javascript.wasm
 	$(JS_BUILD) $(TESTS)/javascript/conformance/guest.js $@
-$(OUT)/hoarder.wasm $(OUT)/notifier.wasm $(OUT)/starting.wasm $(OUT)/stripe.wasm $(OUT)/teller.wasm: $(OUT)/%.wasm: $(OUT)/javascript.wasm
+$(OUT)/dice.wasm $(OUT)/hoarder.wasm $(OUT)/notifier.wasm $(OUT)/starting.wasm $(OUT)/stripe.wasm $(OUT)/teller.wasm: $(OUT)/%.wasm: $(OUT)/javascript.wasm
 	$(JS_BUILD) $(TESTS)/javascript/$*.js $@
 $(OUT)/ledger-js.wasm: $(OUT)/ledger-hono.wasm
 	$(JS_BUILD) ../ledger-js/index.js $@
