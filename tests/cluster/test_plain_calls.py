@@ -1,10 +1,9 @@
-"""Open bugs of the known issues that take only plain commands, and no fault."""
+"""A guest's calls under plain commands, with no fault."""
 
 import concurrent.futures
 
 from harness import ClusterTest, wait_until
 from notifier_cases import Merchant
-from open_bugs import demand, open_bug
 
 
 class Calls(ClusterTest):
@@ -17,12 +16,10 @@ class Calls(ClusterTest):
     def charge(self, path):
         return self.cluster.insist("shop", "POST", "/charge", self.merchant.origin + path)
 
-    @open_bug
     def test_a_call_has_a_user_agent(self):
         _, _, headers = self.merchant.posts[0]
-        demand("User-Agent" in headers, f"its headers are {headers.keys()}")
+        self.assertIn("User-Agent", headers)
 
-    @open_bug
     def test_a_forced_upgrade_that_is_undone_spares_an_overlapped_program(self):
         pool = self.enterContext(concurrent.futures.ThreadPoolExecutor())
         self.addCleanup(self.merchant.answering.set)
@@ -31,4 +28,4 @@ class Calls(ClusterTest):
         self.cluster.run("upgrade", "shop", "--env=VERSION=2")
         self.assertRefused(self.cluster.run("upgrade", "shop", "--unset-env=VERSION", "--force", check=False), "not upgraded")
         self.merchant.answering.set()
-        demand(slow.result().status == 200, f"a client whose card was charged got {slow.result().status}")
+        self.assertEqual(slow.result().status, 200)
