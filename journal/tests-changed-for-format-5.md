@@ -40,6 +40,8 @@ Also, `promises.roll` still starts from format 3, so no roll from 0.2.0 has its 
 | `wpt.toml` | The excuse for `duplex` is gone, and `stalledBody` gives it. | Stricter |
 | `clerk.c` | It frees a key in the words of both formats. | As strict |
 | `ALargeResponseWaitsUnreadUntilThereIsRoomForIt` | Room comes in steps, of which it holds the first. | As strict |
+| `ops.openapi` | It validates no body where none is sent and the description calls it optional. | As strict |
+| Expected failures of mended bugs | They are plain tests. | Stricter |
 | Planted bugs | Their edits follow moved code. | As strict |
 
 ## Outside scripts that no longer pass
