@@ -8,8 +8,8 @@ Found by: the project's own test of an open bug.
 
 **Cause.** A pause can park 96 MiB for any guest.
 
-**Mend.** Every guest has room for 256 MiB.
+**It is open.** Room for 256 MiB in every guest mended it, and was undone. A forged file could then have each host hold up to 1.8 GiB that placement did not count, which harms other tenants. This bug only needs a larger `--memory-mib`.
 
-**Test.** `SmallBackups.HoldAllThatAPauseCanPark`.
+**To try next.** Have admission weigh the file's waiting inputs, and add seven times their excess to what the replica counts for.
 
-**Cost.** A forged file can hold that much too, and placement does not count it.
+**Test.** `SmallBackups.OpenBugHoldAllThatAPauseCanPark`, which is expected to fail.

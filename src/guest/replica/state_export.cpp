@@ -23,10 +23,10 @@ constexpr size_t kMaxArchivedPartSize = size_t{64} << 30;
 // A list ends with the item that takes it past kPartSize. Decoded, it may take ten times its bytes.
 constexpr size_t kMaxListSize = 3 * kPartSize;
 // A host holds four copies of the core while it starts a replica, and up to seven while it supplies
-// another. So the core may weigh a seventh of what the replica counts for, or else all that a
-// gateway lets wait in a pause: 96 MiB that are parked, and what was untaken or under way before.
+// another. So the core may weigh a seventh of what the replica counts for, or else twice the
+// backlog at which a gateway refuses requests.
 constexpr size_t kCopiesOfTheCore = 7;
-constexpr size_t kLeastRoomForTheCore = 256 << 20;
+constexpr size_t kLeastRoomForTheCore = 32 << 20;
 // What a waiting input or a batch takes in memory, beside its bytes.
 constexpr size_t kWeightOfAnItem = 64;
 constexpr Duration kMaxAge = 24h * 36'500;
