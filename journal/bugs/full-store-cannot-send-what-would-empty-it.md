@@ -10,4 +10,4 @@ Script: `full-store-cannot-send-what-would-empty-it` (K54). Found by a model's o
 
 **Test.** `LastRoom.*` in `last_room_test.cpp`.
 
-**Cost.** Ordinary commits have up to 512 KiB less of the quota. It needs settings of format 5.
+**Cost.** Ordinary commits have up to 512 KiB less of the quota. A program's first call to an origin now leaves from a full store, with room to book it, since nothing tells it from one that frees room. It needs settings of format 5.

@@ -281,10 +281,11 @@ class JavaScript(ClusterTest):
              "The transaction has ended", "A transaction must end before a call or another transaction"],
             ["bytes"], [255, 0]])
 
-    def test_a_full_store_shows_in_the_status_and_lets_no_charge_leave(self):
+    def test_a_full_store_shows_in_the_status_and_lets_no_charge_leave_but_one_that_it_books(self):
         self.await_reply("GET", "/fillStore")
         wait_until("the status says so", lambda: "its store is full" in self.cluster.run("status").stdout)
         self.assertGreater(self.cluster.guest("app")["data_used_percent"], 74)
+        self.assertEqual(self.await_reply("POST", f"/chargeAndBook?url={self.outside.origin}/ask").json, "booked")
         reply = request("POST", f"{self.url}/call?url={self.outside.origin}/ask", "{}")
         self.assertEqual((reply.status, reply.json), (502, "TypeError"))
         self.await_log("the store is full")

@@ -4,6 +4,7 @@ import { native } from "./native.js";
 import { setTimeout } from "./timers.js";
 
 const isStopped = Symbol("is stopped");
+const isTrusted = Symbol("is trusted");
 const isPassive = Symbol("is in a passive listener");
 
 export class Event {
@@ -26,7 +27,7 @@ export class Event {
   }
 
   static {
-    Object.defineProperty(this.prototype, "isTrusted", { get: () => false, enumerable: true, configurable: false });
+    Object.defineProperty(this.prototype, "isTrusted", { get() { return isTrusted in this; }, enumerable: true, configurable: false });
   }
 
   get eventPhase() {
@@ -147,7 +148,7 @@ function abort(signal, reason = new DOMException("This operation was aborted", "
   }
   for (const each of all) {
     each.addEventListener("abort", (event) => each.onabort?.(event));
-    each.dispatchEvent(Object.assign(new Event("abort"), { isTrusted: true }));
+    each.dispatchEvent(Object.assign(new Event("abort"), { [isTrusted]: true }));
   }
   return signal;
 }

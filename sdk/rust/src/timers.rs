@@ -130,7 +130,10 @@ impl Transaction {
         // A program in another language has set it. Under another name its work would be lost.
         let text = std::str::from_utf8(name);
         if text.is_err() {
-            eprintln!("tercet: the timer {} is left waiting, as its name is not UTF-8", name.escape_ascii());
+            eprintln!(
+                "tercet: the timer {} is left waiting, as its name is not UTF-8",
+                name.escape_ascii()
+            );
         }
         let name = text.ok()?;
         self.cancel_timer(name);

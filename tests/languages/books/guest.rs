@@ -28,7 +28,11 @@ fn run_timer(tx: &mut Transaction, timer: Timer) -> Result<(), StoreError> {
         tx.keys("~", "").collect::<Vec<_>>().iter().for_each(|key| tx.delete(key));
     }
     append(tx, "fired", &timer.name);
-    tx.send_webhook(&Webhook { url: partner("hook"), body: timer.name.into(), ..Webhook::default() });
+    tx.send_webhook(&Webhook {
+        url: partner("hook"),
+        body: timer.name.into(),
+        ..Webhook::default()
+    });
     Ok(())
 }
 
@@ -60,14 +64,12 @@ async fn serve(request: Request) -> Response {
             });
             dropped.or(Ok(()))
         }
-        "/scan" => {
-            tercet::scan(body, "", |tx, key, _| {
-                append(tx, key, "s");
-                true
-            })
-            .await
-            .map_err(Box::from)
-        }
+        "/scan" => tercet::scan(body, "", |tx, key, _| {
+            append(tx, key, "s");
+            true
+        })
+        .await
+        .map_err(Box::from),
         "/set" => commit(|tx| set_timers(tx, &body)),
         "/cancel" => commit(|tx| tx.cancel_timer(&body)),
         "/secret" => commit(|tx| append(tx, "secrets", tercet::secret(&body).unwrap())),
@@ -76,7 +78,9 @@ async fn serve(request: Request) -> Response {
             tercet::spawn(async { charge(body).await.unwrap() });
             Ok(())
         }
-        "/fill" => (0..).try_for_each(|n: u32| commit(|tx| tx.put(format!("~{n}"), [0; 4000]))).or(Ok(())),
+        "/fill" => {
+            (0..).try_for_each(|n: u32| commit(|tx| tx.put(format!("~{n}"), [0; 4000]))).or(Ok(()))
+        }
         _ => commit(|tx| {
             for (key, value) in tx.entries("", "").take_while(|(key, _)| key[0] != b'~') {
                 books.extend([key, b"=".to_vec(), value, b"\n".to_vec()].concat());

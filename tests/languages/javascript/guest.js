@@ -59,6 +59,12 @@ const paths = {
     return new Response();
   },
 
+  async chargeAndBook(_, query) {
+    await fetch(query.get("url"), { method: "POST" });
+    transact((tx) => tx.put("receipt", new Uint8Array(20_000)));
+    return Response.json("booked");
+  },
+
   binaryKeys: () =>
     transact((tx) => {
       for (const id of [1, 200, 201]) tx.put(new Uint8Array([97, 47, id]), "1");

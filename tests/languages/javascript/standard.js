@@ -942,7 +942,11 @@ export const cases = {
 
   trustOfEvents() {
     const { get, ...rest } = Object.getOwnPropertyDescriptor(Event.prototype, "isTrusted") ?? {};
-    return [typeof get, rest, Object.hasOwn(new Event("a"), "isTrusted"), new Event("a").isTrusted];
+    const controller = new AbortController();
+    let ofAbort;
+    controller.signal.addEventListener("abort", (event) => (ofAbort = event.isTrusted));
+    controller.abort();
+    return [ofAbort, typeof get, rest, Object.hasOwn(new Event("a"), "isTrusted"), new Event("a").isTrusted];
   },
 
   namesOfClosures() {
