@@ -1,5 +1,5 @@
-// The records of etcd that must outlast an old or empty one: revoked nodes, tenants' tokens, stops,
-// and what has been withdrawn from guests.
+// The records of etcd that must outlast an old or empty one: revoked nodes, tenants' tokens and
+// quotas, stops, and what has been withdrawn from guests.
 //
 // Each has a version that only rises. Controllers and archivers keep the newest that they have seen
 // on their own disks, and write it back when etcd has an older one, or none.
@@ -24,6 +24,8 @@ class LastingRecords {
   static bool covers(const std::string& key);
   // Empty if the record is damaged.
   static std::optional<RecordVersion> version_of(const std::string& key, ByteView value);
+  // Of two sound copies, the later one, or the later of each part. Among equals it is `present`.
+  static Bytes merge(const std::string& key, const Bytes& present, const Bytes& other);
 
   LastingRecords(const Context& context, const Mirror& mirror)
       : context_(context), mirror_(mirror) {}

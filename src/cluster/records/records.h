@@ -88,8 +88,9 @@ struct KeptRecord {
 struct PulseRecord {
   uint64_t leader = 0;  // Its incarnation.
   GuestId last_guest;
+  WallTime calendar;  // See controller/state/agreed_calendar.h. It is up to a second old.
 
-  TERCET_FIELDS(leader, last_guest)
+  TERCET_FIELDS(leader, last_guest, calendar)
 };
 
 // Every node knows this format. It never falls.
@@ -130,10 +131,13 @@ struct GuestRecord {
   // the last release sets it.
   std::string key_seed;
   uint64_t spec_checksum = 0;
+  // The `tercet stop --backup` that holds it. Whatever else would make that backup stale clears
+  // this, and the command's stop is then refused.
+  std::string holder;
 
   TERCET_FIELDS(spec_checksum, assignment, rebuilds, rebuilds_before_epoch, chosen_gateway,
                 chosen_hosts, epoch_nonce, lineage, suspended, upgraded, upgrade_id, upgrade_nonces,
-                rebuilt_from, key_seed)
+                rebuilt_from, key_seed, holder)
 };
 
 struct ConfigRecord : ReplicaConfig {
@@ -169,7 +173,7 @@ struct RecordVersion {
   TERCET_FIELDS(number, revision)
 };
 
-// Any record that has one.
+// Beside its own members, each such record has this one.
 struct VersionedRecord {
   RecordVersion version;
 
@@ -182,26 +186,15 @@ struct TenantRecord {
   std::string former_token_hash;  // It works too, while the tenant changes over.
   // So do these, if an overlap was begun again before it had ended. The newest comes first.
   std::vector<std::string> older_token_hashes;
-  RecordVersion version;
 
-  TERCET_FIELDS(token_hash, former_token_hash, older_token_hashes, version)
-};
-
-// See controller/state/withdrawals.h.
-struct WithdrawnRecord {
-  std::vector<std::string> fingerprints;  // Oldest first.
-  std::string caller_token_hash;          // The last that was in force.
-  RecordVersion version;
-
-  TERCET_FIELDS(fingerprints, caller_token_hash, version)
+  TERCET_FIELDS(token_hash, former_token_hash, older_token_hashes)
 };
 
 // See controller/state/recorded_stops.h.
 struct StoppedRecord {
   uint64_t forced_recoveries = 0;
-  RecordVersion version;
 
-  TERCET_FIELDS(forced_recoveries, version)
+  TERCET_FIELDS(forced_recoveries)
 };
 
 struct BookRecord {
@@ -252,6 +245,17 @@ struct HeldNameRecord {
   TERCET_FIELDS(tenant)
 };
 
+// See controller/state/final_backups.h.
+struct FinalBackupRecord {
+  std::string tenant;
+  std::string successor;  // Its name. Empty while there is none.
+  GuestId succession;     // Zero if that was of another cluster, or has gone on from the archive.
+  uint64_t generation = 0;
+  uint64_t number = 0;  // Among the tenant's.
+
+  TERCET_FIELDS(tenant, successor, succession, generation, number)
+};
+
 // A restore from the archive that can no longer be undone: see
 // controller/commands/archive_restorer.h.
 struct RestoreRecord {
@@ -260,10 +264,11 @@ struct RestoreRecord {
   std::optional<WallTime> until;
   bool force = false;
   Actor by;
-  GuestId original;  // The guest that has the name meanwhile, if any,
-  Epoch fence;       // and the epoch in which it is held, if it is.
+  GuestId original;      // The guest that has the name meanwhile, if any,
+  Epoch fence;           // and the epoch in which it is held, if it is.
+  int64_t begun_at = 0;  // The revision of etcd before the replay.
 
-  TERCET_FIELDS(succession, generation, until, force, by, original, fence)
+  TERCET_FIELDS(succession, generation, until, force, by, original, fence, begun_at)
 };
 
 // Both exist for each record above. Parsing refuses a format that this program

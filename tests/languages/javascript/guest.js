@@ -59,6 +59,12 @@ const paths = {
     return new Response();
   },
 
+  async chargeAndBook(_, query) {
+    await fetch(query.get("url"), { method: "POST" });
+    transact((tx) => tx.put("receipt", new Uint8Array(20_000)));
+    return Response.json("booked");
+  },
+
   binaryKeys: () =>
     transact((tx) => {
       for (const id of [1, 200, 201]) tx.put(new Uint8Array([97, 47, id]), "1");
@@ -129,12 +135,16 @@ const paths = {
     }
   },
 
+  address: (request) => new Response(request.url),
+
   async files() {
     fs.mkdirSync("/data/a/b", { recursive: true });
     fs.writeFileSync("/data/a/b/draft", "é");
     fs.appendFileSync("/data/a/b/draft", new Uint8Array([33]));
     fs.renameSync("/data/a/b/draft", "/data/a/note");
     const seen = [await readFile("/data/a/note", "utf8"), fs.statSync("/data/a/note").size, fs.readdirSync("/data/a")];
+    const { mtime, mtimeMs } = fs.statSync("/data/a/note");
+    if (!(Math.abs(Date.now() - mtimeMs) < 60_000 && Math.abs(mtime - mtimeMs) <= 1)) throw new Error(`modified at ${mtime}`);
     const errors = [() => fs.readFileSync("/data/no"), () => fs.rmdirSync("/data/a"), () => fs.readFileSync("/data/a"),
       () => fs.writeFileSync("/data/a/large", new Uint8Array(3 << 20))].map(codeOf);
     fs.rmSync("/data/a", { recursive: true });
@@ -153,7 +163,7 @@ const paths = {
     return Response.json([...seen, await readFile("/data/upload", "utf8")]);
   },
 
-  stalledBody: (_, query) => fetch(query.get("url"), { method: "POST", body: new ReadableStream(), signal: AbortSignal.timeout(20) })
+  stalledBody: (_, query) => fetch(query.get("url"), { method: "POST", body: new ReadableStream(), duplex: "half", signal: AbortSignal.timeout(20) })
     .catch((error) => Response.json(error.name)),
 
   // Pages that are at hand, from a source that closes before its failure is known.

@@ -938,6 +938,17 @@ export const cases = {
     return seen;
   },
 
+  streamsAsBodies: () => each([undefined, "half"], (duplex) => new Request("http://a", { method: "POST", body: new ReadableStream(), duplex }).duplex),
+
+  trustOfEvents() {
+    const { get, ...rest } = Object.getOwnPropertyDescriptor(Event.prototype, "isTrusted") ?? {};
+    const controller = new AbortController();
+    let ofAbort;
+    controller.signal.addEventListener("abort", (event) => (ofAbort = event.isTrusted));
+    controller.abort();
+    return [ofAbort, typeof get, rest, Object.hasOwn(new Event("a"), "isTrusted"), new Event("a").isTrusted];
+  },
+
   namesOfClosures() {
     const internal = () => {};
     function native() {}
