@@ -65,6 +65,7 @@ class Stops(SiteTest):
 class SmallDisks(SiteTest):
     def setUp(self):
         self.start(hosts=3, archivers=1)
+        (self.archive_of("a1") / "ballast").write_bytes(bytes(5 << 20))
         self.launch("a1", flags=["--close-every=1s"], preload="small_disk")
 
     def new_build(self):
@@ -92,6 +93,18 @@ class SmallDisks(SiteTest):
         self.churn(3)
         self.cluster.deploy("test", "payments", "--tenant=ann")
         self.assertRefused(self.as_ann("upgrade", "test", self.new_build()), "no room")
+
+    def test_a_planned_move_ends_where_no_new_build_fits(self):
+        cluster, file = self.cluster, self.cluster.folder / "move"
+        cluster.run("deploy", "till", self.new_build())
+        self.pay()
+        self.await_archived()
+        (self.archive_of("a1") / "ballast").write_bytes(bytes(39 << 20))
+        self.await_catalogs("a1", 3)
+        cluster.run("stop", "till", "--yes", "--backup", file)
+        cluster.run("restore", "till", file, "--continue")
+        self.assertEqual(self.pay(), 2)
+        self.assertRefused(cluster.run("upgrade", "till", self.new_build(), check=False), "no room")
 
     def test_an_archiver_makes_room_before_it_writes(self):
         self.churn(2)

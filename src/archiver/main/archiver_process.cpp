@@ -15,11 +15,11 @@ namespace {
 
 unsigned replays_at_once() { return net::EventLoop::guest_threads({}); }
 
-// Deployments leave a tenth of the disk free, or 4 GiB of a large one.
+// Deployments leave a fortieth of the disk free, or 1 GiB of a large one.
 uint64_t spare_bytes_in(const std::filesystem::path& folder) {
   std::error_code unknown;
   const std::filesystem::space_info space = std::filesystem::space(folder, unknown);
-  return space.available - std::min({space.available, space.capacity / 10, uintmax_t{4} << 30});
+  return space.available - std::min({space.available, space.capacity / 40, uintmax_t{1} << 30});
 }
 
 class ArchiverRole final : public node::NodeRole {

@@ -137,13 +137,16 @@ bool ArchiverSets::can_archive(const GuestSpec& new_guest) const {
 }
 
 // One small disk does not hold up a set, as one lost archiver does not.
-bool ArchiverSets::has_room(const Set& set, const std::string& tenant, uint64_t module_size) const {
+bool ArchiverSets::has_room(const Set& set, const GuestSpec& spec, uint64_t module_size) const {
+  const bool is_restore =
+      spec.archive.value.restored_as != RestoredAs::kNothing && !state_.find(spec.id);
   size_t roomy = 0, full = 0;
   for (const ArchiverAddress& member : set.members) {
     if (!answers(member)) continue;
     const archive::AskRoom::Answer& room = *watches_.at(member).answer();
-    const auto use = std::ranges::find(room.uses, tenant, &archive::AskRoom::Use::tenant);
-    ++((use == room.uses.end() ? 0 : use->bytes) + module_size <= room.spare ? roomy : full);
+    const auto use = std::ranges::find(room.uses, spec.tenant, &archive::AskRoom::Use::tenant);
+    ++((is_restore || use == room.uses.end() ? 0 : use->bytes) + module_size <= room.spare ? roomy
+                                                                                           : full);
   }
   return full == 0 || roomy >= archive_quorum(set.size);
 }
@@ -156,7 +159,7 @@ Outcome<> ArchiverSets::check_room(const GuestSpec& spec, uint64_t module_size) 
     // A new guest's id, which it has yet to get, chooses among sets of one kind.
     const bool may_get =
         spec.archive.value.set.empty() ? set.tenant == best->second.tenant : name == best->first;
-    if (!may_get || has_room(set, spec.tenant, module_size)) continue;
+    if (!may_get || has_room(set, spec, module_size)) continue;
     return refuse(Refusal::Kind::kNoRoom,
                   "the archivers have no room for more of this tenant's modules and stopped "
                   "guests: wait until earlier ones expire, or give the archivers larger disks "
