@@ -29,6 +29,7 @@ class Deployer {
  public:
   // What says whether a tenant may have another guest.
   struct Tenancy {
+    FinalBackups& backups;
     const Quotas& quotas;
     HeldNames& names;
     SlipShares& shares;
@@ -39,7 +40,7 @@ class Deployer {
     const ArchiverSets& archivers;
     const Rebuilder& rebuilder;
     const HouseCheck& house_check;
-    const Withdrawals& withdrawals;
+    Withdrawals& withdrawals;
   };
 
   Deployer(const cluster::Context& context, const FailureDetector& detector, CommitChain& chain,

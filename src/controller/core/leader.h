@@ -53,6 +53,7 @@ class Leader {
   // Ask this before giving a command.
   Outcome<> check_writable() const;
   CommandHandler& commands() { return commands_; }
+  Withdrawals& withdrawals() { return withdrawals_; }
   Quotas& quotas() { return quotas_; }
   Upgrader& upgrader() { return upgrader_; }
   Rebuilder& rebuilder() { return rebuilder_; }
@@ -83,6 +84,7 @@ class Leader {
   RealTime in_touch_at_;
   RealTime ticked_at_;
   RealTime waking_until_;
+  RealTime next_calendar_;
   bool ready_ = false;
   bool deposed_ = false;
 
@@ -90,7 +92,7 @@ class Leader {
   ActionLog actions_;
   ClusterState state_;
   LastingWriter lasting_;
-  Withdrawals withdrawals_{context_, state_, lasting_};
+  Withdrawals withdrawals_{context_, mirror_, state_, lasting_};
   RecordedStops stops_{state_, lasting_};
   Health health_;
   RepairQueue repairs_;
@@ -106,6 +108,7 @@ class Leader {
   DamagedRecords damaged_;
   SlipShares shares_;
   ArchiverSets archivers_{context_, mirror_, state_};
+  FinalBackups backups_{context_, mirror_, chain_};
   Stopper stopper_;
   EnvKeyKeeper env_keys_;
   DeadlineKeeper deadlines_;
@@ -119,9 +122,10 @@ class Leader {
   ServingWaiters waiters_;
   Upgrader upgrader_;
   CommandHandler commands_;
-  ArchiveRestorer archive_restorer_{
-      context_, {mirror_, chain_, state_, archivers_, kept_specs_, stopper_, deployer_, waiters_}};
   SiteRestorer site_restorer_{context_, {mirror_, chain_, state_, archivers_, quotas_, lasting_}};
+  ArchiveRestorer archive_restorer_{context_,
+                                    {mirror_, chain_, state_, archivers_, kept_specs_, stopper_,
+                                     deployer_, waiters_, backups_, site_restorer_}};
 };
 
 }  // namespace tercet::controller

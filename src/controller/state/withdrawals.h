@@ -7,9 +7,11 @@
 // that outlasts the guest and etcd. Only the tenant's own word puts such a setting in force again.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 
+#include "cluster/records/withdrawn_record.h"
 #include "controller/state/cluster_state.h"
 #include "controller/state/lasting_writer.h"
 
@@ -17,28 +19,42 @@ namespace tercet::controller {
 
 class Withdrawals {
  public:
-  static constexpr size_t kMostOfName = 1024;
-
-  Withdrawals(const cluster::Context& context, ClusterState& state, LastingWriter& lasting);
+  Withdrawals(const cluster::Context& context, const cluster::Mirror& mirror, ClusterState& state,
+              LastingWriter& lasting);
 
   // Call it for every start. A restored guest gets the present token in place of a withdrawn one,
   // and loses whatever else was withdrawn. A file with a withdrawn secret is refused.
-  Outcome<> bring_up_to_date(Deployment& deployment) const;
+  Outcome<> bring_up_to_date(Deployment& deployment);
+  // What the last restore of that guest has lost, for its caller.
+  std::vector<std::string> take_left_out(const GuestSpec& spec);
   // With each change that the mirror has taken.
   void follow(const Store::Item& item);
   // Gives the present token back to guests that an old etcd lists with a withdrawn one.
   void tick();
 
  private:
+  using Prints = std::set<cluster::SettingPrint>;
+
+  cluster::WithdrawnRecord read(const Tenant& tenant, const std::string& name) const;
+  void catch_up(const cluster::Mirror& mirror, const GuestSpec& spec);
   void note(const GuestSpec* before, const cluster::GuestRecord& after);
-  Outcome<> apply(const cluster::WithdrawnRecord& record, Deployment& deployment) const;
-  std::set<std::string> fingerprints_of(const GuestSpec& spec) const;
-  std::string fingerprint_of(const GuestSecret& secret) const;
+  void note_start(const GuestSpec& spec);
+  void note_stop(const cluster::GuestRecord& guest);
+  void note_change(const GuestSpec& before, const GuestSpec& spec);
+  void note_encrypted_changes();
+  void write(const GuestSpec& spec, const Prints& lost, const Prints& gained);
+  void add(const GuestSpec& spec, const cluster::WithdrawnRecord& news);
+  Outcome<> apply(const Tenant& tenant, const std::string& name, Deployment& deployment) const;
+  Prints prints_of(const GuestSpec& spec) const;
+  cluster::SettingPrint print_of(const GuestSecret& secret) const;
 
   const cluster::Context& context_;
   ClusterState& state_;
   LastingWriter& lasting_;
   std::set<std::string> unchecked_;  // Names.
+  std::map<std::string, std::vector<std::string>> left_out_;
+  // Changes of secrets that this leader could not read, for want of the guest's key.
+  std::vector<std::pair<GuestSpec, GuestSpec>> encrypted_changes_;
 };
 
 }  // namespace tercet::controller

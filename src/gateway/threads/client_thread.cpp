@@ -26,7 +26,8 @@ ClientThread::ClientThread(Dependencies surroundings)
                {std::move(surroundings.wake_core),
                 std::bind_front(&net::Poller::pressed_for, &surroundings.core_poller),
                 std::bind_front(&net::Poller::set_resting, &loop_.poller())}),
-      front_(routes_, std::bind_front(&ClientThread::submit, this), departures_.hold()),
+      front_(routes_, std::bind_front(&ClientThread::submit, this), departures_.hold(),
+             surroundings.tls != nullptr),
       load_timer_(loop_.make_punctual_timer([this] { measure_load(); })) {
   loop_.poller().keep_bulk_apart();
   loop_.poller().except_from_rests(std::bind_front(&RequestBatcher::excepts, &batcher_));
@@ -90,10 +91,11 @@ bool ClientThread::admits(GuestId guest, const front::Caller& caller, const Arri
   using enum AdmissionControl::Choice;
   const auto choice = admission_.choose(
       guest, {arrival, loop_.poller().peer_has_ended, server_->is_nearly_full()}, loop_.now());
-  if (choice == kTake) return true;
+  if (choice == kTake && !batcher_.refuses(guest)) return true;
   if (choice == kRefuseAndClose) caller.responder.wind_down();
-  const RealTime due =
-      choice == kRefuseLate ? admission_.rest_ends(guest, arrival.connection) : arrival.time;
+  const RealTime due = choice == kRefuseLate ? admission_.rest_ends(guest, arrival.connection)
+                       : choice == kTake     ? arrival.time + AdmissionControl::kRest
+                                             : arrival.time;
   departures_.add_unscheduled(due, [caller] {
     caller({.verdict = Verdict::kUnavailable, .reason = "The gateway is overloaded"});
   });
