@@ -193,9 +193,8 @@ void add_calls(Command root) {
       .not_empty()
       .value_name("FILE");
   command.flag("--release", options.release, "End the review: the guest serves, and calls freely");
-  command.flag(
-      "--accept-keys", options.accept_keys,
-      "The same, and take an ordinary idempotency key that it does not know for a new one");
+  command.flag("--accept-keys", options.accept_keys,
+               "The same, and take an idempotency key that it does not know for a new one");
   add_json_flag(command, options.json);
   cluster_action(command,
                  [&](const client::Cluster& cluster) { return review_calls(cluster, options); });
