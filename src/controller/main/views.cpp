@@ -180,6 +180,7 @@ api::TenantGuestView tenant_view(const GuestStatus& guest, const OpenDeployments
           .awaits_review =
               format_rules::has_archive(spec.format) && spec.archive.value.hold != Hold::kNone,
           .secrets = std::move(secrets),
+          .left_out = guest.left_out,
           .instance =
               to_hex(sha256(fmt::format("instance {} {}", spec.id.value, spec.seed)).substr(0, 8))};
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "common/base/json.h"
+
 namespace tercet::controller {
 
 using cluster::LastingRecords;
@@ -12,11 +14,16 @@ Store::Item LastingWriter::get(const std::string& key) const {
   return found == queued_.end() ? records_.get(key) : Store::Item{key, found->second};
 }
 
-// The calendar only orders changes that were made under two copies of etcd, each unknown to the
-// other. Whatever it shows, the number rises.
-cluster::RecordVersion LastingWriter::after(const cluster::RecordVersion& last) const {
-  const int64_t milliseconds = context_.loop.wall_time().time_since_epoch() / 1ms;
-  return {std::max(last.number + 1, milliseconds), chain_.revision()};
+Bytes LastingWriter::with_next_version(const std::string& key, ByteView printed) const {
+  int64_t last = 0;
+  if (const auto present = LastingRecords::version_of(key, get(key).value.value_or("")))
+    last = present->number;
+  if (const auto known = records_.all().find(key); known != records_.all().end())
+    last = std::max(last, known->second.version.number);
+  const cluster::RecordVersion next{number_after(last), chain_.revision()};
+  json::Value record = json::parse_value(printed).value();
+  std::get<json::Object>(record.held).emplace_back("version", json::to_value(next));
+  return json::print_value(record, false);
 }
 
 void LastingWriter::queue(const std::string& key, const std::optional<Bytes>& value) {
@@ -25,10 +32,11 @@ void LastingWriter::queue(const std::string& key, const std::optional<Bytes>& va
 }
 
 void LastingWriter::offer(const std::string& key, const Bytes& value) {
-  const auto offered = LastingRecords::version_of(key, value);
+  if (!LastingRecords::version_of(key, value)) return;
   const std::optional<Bytes> present = get(key).value;
-  const auto version = present ? LastingRecords::version_of(key, *present) : std::nullopt;
-  if (offered && (!present || (version && version->number < offered->number))) queue(key, value);
+  const bool is_sound = present && LastingRecords::version_of(key, *present);
+  const Bytes merged = is_sound ? LastingRecords::merge(key, *present, value) : value;
+  if (merged != present) queue(key, merged);
 }
 
 void LastingWriter::prune(const std::string& prefix, size_t most_bytes,

@@ -10,9 +10,9 @@
 namespace tercet::controller {
 namespace {
 
+using cluster::SettingPrint;
 using cluster::WithdrawnRecord;
 
-constexpr size_t kFingerprintSize = 6;
 // For each tenant, of the names that no guest has now.
 constexpr size_t kMostBytesOfFormerNames = 256 << 10;
 
@@ -20,74 +20,179 @@ std::string withdrawn_key(const Tenant& tenant, const std::string& name) {
   return fmt::format("{}{}/{}", cluster::keys::kWithdrawn, tenant, name);
 }
 
-std::string fingerprint(ByteView kind, ByteView setting) {
-  return to_hex(sha256(encode(kind, setting)).substr(0, kFingerprintSize));
+SettingPrint print_of_setting(ByteView slot, ByteView value) {
+  return {static_cast<uint32_t>(checksum(sha256(slot))), checksum(sha256(encode(slot, value)))};
 }
 
-bool lists(const WithdrawnRecord& record, const std::string& fingerprint) {
-  return std::ranges::count(record.fingerprints, fingerprint) > 0;
+SettingPrint print_of_token(ByteView hash) { return print_of_setting("token", hash); }
+SettingPrint print_of_origin(const std::string& option, const std::string& origin) {
+  return print_of_setting(option + origin, "");
 }
+
+constexpr const char* kAllowCall = "--allow-call ";
+constexpr const char* kIdempotentOrigin = "--idempotent-origin ";
 
 // To be open to all is a grant too. To be closed is none, and so is never taken back.
 bool lists_token(const WithdrawnRecord& record, const std::string& hash) {
-  return hash != kClosedToCallers && lists(record, fingerprint("token", hash));
+  return hash != kClosedToCallers && record.has_withdrawn(print_of_token(hash));
+}
+
+// What takes a withdrawn token's place. Only the very guest that was opened to all is left open.
+std::string present_token(const WithdrawnRecord& record, GuestId guest) {
+  const WithdrawnRecord::LastToken& last = record.token;
+  const bool is_in_doubt = lists_token(record, last.hash) || last.version == 0 ||
+                           (last.hash.empty() && last.guest != guest);
+  return is_in_doubt ? std::string(kClosedToCallers) : last.hash;
 }
 
 }  // namespace
 
-Withdrawals::Withdrawals(const cluster::Context& context, ClusterState& state,
-                         LastingWriter& lasting)
+Withdrawals::Withdrawals(const cluster::Context& context, const cluster::Mirror& mirror,
+                         ClusterState& state, LastingWriter& lasting)
     : context_(context), state_(state), lasting_(lasting) {
-  for (const auto& [id, guest] : state.guests()) unchecked_.insert(guest.name());
+  for (const auto& [id, guest] : state.guests()) {
+    catch_up(mirror, guest.record.spec);
+    unchecked_.insert(guest.name());
+  }
   state.on_new_settings(std::bind_front(&Withdrawals::note, this));
+  state.on_removal(std::bind_front(&Withdrawals::note_stop, this));
+}
+
+// A damaged record counts as an empty one.
+WithdrawnRecord Withdrawals::read(const Tenant& tenant, const std::string& name) const {
+  const Bytes value = lasting_.get(withdrawn_key(tenant, name)).value.value_or("");
+  return decode<WithdrawnRecord>(ByteView(value)).value_or(WithdrawnRecord{});
 }
 
 // A secret may be easy to guess, and etcd must not show what it was.
-std::string Withdrawals::fingerprint_of(const GuestSecret& secret) const {
-  return fingerprint(secret.label(),
-                     keyed_hash(keyed_hash(context_.seal_key, "withdrawn"), secret.value));
+SettingPrint Withdrawals::print_of(const GuestSecret& secret) const {
+  return print_of_setting(secret.label(),
+                          keyed_hash(keyed_hash(context_.seal_key, "withdrawn"), secret.value));
 }
 
-std::set<std::string> Withdrawals::fingerprints_of(const GuestSpec& spec) const {
-  std::set<std::string> all{fingerprint("token", spec.caller_token_hash)};
-  for (const GuestSecret& secret : spec.secrets.value) all.insert(fingerprint_of(secret));
-  for (const std::string& origin : spec.allowed_calls) all.insert(fingerprint("origin", origin));
+Withdrawals::Prints Withdrawals::prints_of(const GuestSpec& spec) const {
+  Prints all{print_of_token(spec.caller_token_hash)};
+  for (const GuestSecret& secret : spec.secrets.value) all.insert(print_of(secret));
+  for (const std::string& origin : spec.allowed_calls)
+    all.insert(print_of_origin(kAllowCall, origin));
   for (const std::string& origin : spec.idempotent_origins.value)
-    all.insert(fingerprint("idempotent", origin));
+    all.insert(print_of_origin(kIdempotentOrigin, origin));
   return all;
+}
+
+// Noting changes.
+
+// In the midst of a roll, a leader of an earlier release may have changed the token.
+void Withdrawals::catch_up(const cluster::Mirror& mirror, const GuestSpec& spec) {
+  const Store::Item stored = mirror.get(withdrawn_key(spec.tenant, spec.name));
+  if (!stored.value || stored.value != lasting_.get(stored.key).value) return;
+  const WithdrawnRecord::LastToken last = read(spec.tenant, spec.name).token;
+  if (last.version == 0 || last.is_certain || last.hash == spec.caller_token_hash ||
+      mirror.get(cluster::keys::kSpecs + spec.name).modified <= stored.modified)
+    return;
+  lasting_.begin_step();
+  write(spec, {print_of_token(last.hash)}, {print_of_token(spec.caller_token_hash)});
 }
 
 void Withdrawals::note(const GuestSpec* before, const cluster::GuestRecord& after) {
   const GuestSpec& spec = after.spec;
-  if (!before && !after.assignment.fresh) {  // Its settings are from disks, and not its tenant.
+  if (!before && after.assignment.fresh) return note_start(spec);
+  if (!before) {  // Its settings are from disks, and not from its tenant.
     unchecked_.insert(spec.name);
     return;
   }
-  const std::set<std::string> now = fingerprints_of(spec);
-  const std::set<std::string> then = before ? fingerprints_of(*before) : std::set<std::string>();
+  note_change(*before, spec);
+  if (before->encrypted_secrets != spec.encrypted_secrets) {
+    GuestSpec changed = *before;
+    changed.secrets = spec.secrets;
+    changed.encrypted_secrets = spec.encrypted_secrets;
+    encrypted_changes_.emplace_back(*before, std::move(changed));
+  }
+}
+
+// It replaces the token and the secrets that an earlier guest of its name had in their place. What
+// it merely lacks is not withdrawn.
+void Withdrawals::note_start(const GuestSpec& spec) {
+  Prints own = prints_of(spec), lost;
+  const WithdrawnRecord record = read(spec.tenant, spec.name);
+  if (record.settings.empty()) return;
+  std::set<uint32_t> slots;
+  for (const SettingPrint& print : own) {
+    if (print != print_of_token("") && print != print_of_token(kClosedToCallers))
+      slots.insert(print.slot);
+  }
+  for (const auto& [version, is_withdrawn, print] : record.settings) {
+    if (slots.contains(print.slot) && !own.contains(print)) lost.insert(print);
+  }
+  write(spec, lost, own);
+}
+
+// With no version, since nobody has said that these are to be in force again.
+void Withdrawals::note_stop(const cluster::GuestRecord& guest) {
+  const GuestSpec& spec = guest.spec;
+  WithdrawnRecord news;
+  if (!spec.caller_token_hash.empty())
+    news.settings.push_back({.print = print_of_token(spec.caller_token_hash)});
+  for (const GuestSecret& secret : spec.secrets.value)
+    news.settings.push_back({.print = print_of(secret)});
+  if (!news.settings.empty()) add(spec, news);
+}
+
+void Withdrawals::note_encrypted_changes() {
+  for (auto& [before, after] : std::exchange(encrypted_changes_, {})) {
+    const Guest* guest = state_.find(after.id);
+    if (!guest) continue;
+    const Bytes& key = guest->record.spec.env_key.value;
+    if (cluster::decrypt_env(before, key) && cluster::decrypt_env(after, key)) {
+      note_change(before, after);
+    } else {
+      encrypted_changes_.emplace_back(std::move(before), std::move(after));
+    }
+  }
+}
+
+void Withdrawals::note_change(const GuestSpec& before, const GuestSpec& spec) {
+  const Prints then = prints_of(before), now = prints_of(spec);
   if (now == then) return;
-  const std::string key = withdrawn_key(spec.tenant, spec.name);
-  const auto last = lasting_.read<WithdrawnRecord>(key);
-  WithdrawnRecord record = last;
-  std::vector<std::string>& list = record.fingerprints;
-  std::erase_if(list, [&](const auto& each) { return now.contains(each) != then.contains(each); });
-  std::ranges::set_difference(then, now, std::back_inserter(list));
-  if (list.size() > kMostOfName) list.erase(list.begin(), list.end() - kMostOfName);
-  if (!lists_token(record, spec.caller_token_hash))
-    record.caller_token_hash = spec.caller_token_hash;
-  if (list == last.fingerprints &&
-      (list.empty() || record.caller_token_hash == last.caller_token_hash))
-    return;
-  lasting_.write(key, record);
+  Prints lost, gained;
+  std::ranges::set_difference(then, now, std::inserter(lost, lost.end()));
+  std::ranges::set_difference(now, then, std::inserter(gained, gained.end()));
+  write(spec, lost, gained);
+}
+
+// What the record says already keeps its version, so that a later word on it still counts.
+void Withdrawals::write(const GuestSpec& spec, const Prints& lost, const Prints& gained) {
+  const WithdrawnRecord record = read(spec.tenant, spec.name);
+  const uint64_t version = lasting_.number_after(static_cast<int64_t>(record.newest_version()));
+  WithdrawnRecord news;
+  for (const bool is_withdrawn : {true, false}) {
+    for (const SettingPrint& print : is_withdrawn ? lost : gained) {
+      if (const auto* known = record.find(print); !known || known->is_withdrawn != is_withdrawn)
+        news.settings.push_back({version, is_withdrawn, print});
+    }
+  }
+  const std::string& hash = spec.caller_token_hash;
+  if (gained.contains(print_of_token(hash)) && (hash != record.token.hash || hash.empty()))
+    news.token = {version, hash, spec.id, state_.format() >= Format::kFifth};
+  add(spec, news);
+}
+
+void Withdrawals::add(const GuestSpec& spec, const WithdrawnRecord& news) {
+  WithdrawnRecord sorted;
+  sorted.merge(news);
+  lasting_.offer(withdrawn_key(spec.tenant, spec.name), encode(sorted));
   const std::string prefix = withdrawn_key(spec.tenant, "");
   lasting_.prune(prefix, kMostBytesOfFormerNames, [&](const std::string& other) {
     const std::string name = other.substr(prefix.size());
-    return !state_.find(name) && !state_.quarantined().contains(name);
+    return name != spec.name && !state_.find(name) && !state_.quarantined().contains(name);
   });
 }
 
-Outcome<> Withdrawals::bring_up_to_date(Deployment& deployment) const {
+// Overruling what has gone back.
+
+Outcome<> Withdrawals::bring_up_to_date(Deployment& deployment) {
   GuestSpec& spec = deployment.spec;
+  left_out_.erase(withdrawn_key(spec.tenant, spec.name));
   if (spec.archive.value.restored_as == RestoredAs::kNothing) return {};
   if (const Guest* replaced = deployment.replaces ? state_.find(*deployment.replaces) : nullptr) {
     const GuestSpec& present = replaced->record.spec;
@@ -95,23 +200,41 @@ Outcome<> Withdrawals::bring_up_to_date(Deployment& deployment) const {
     if (!spec.archive.value.is_continuation() && !cluster::is_env_encrypted(present))
       spec.secrets = present.secrets;
   }
-  if (const std::optional<BackupSource>& file = deployment.file) {
-    TERCET_TRY(
-        apply(lasting_.read<WithdrawnRecord>(withdrawn_key(file->tenant, file->name)), deployment));
-  }
-  return apply(lasting_.read<WithdrawnRecord>(withdrawn_key(spec.tenant, spec.name)), deployment);
+  if (const std::optional<BackupSource>& file = deployment.file)
+    TERCET_TRY(apply(file->tenant, file->name, deployment));
+  TERCET_TRY(apply(spec.tenant, spec.name, deployment));
+  if (!deployment.left_out.empty())
+    left_out_[withdrawn_key(spec.tenant, spec.name)] = deployment.left_out;
+  return {};
 }
 
-Outcome<> Withdrawals::apply(const WithdrawnRecord& record, Deployment& deployment) const {
+std::vector<std::string> Withdrawals::take_left_out(const GuestSpec& spec) {
+  auto entry = left_out_.extract(withdrawn_key(spec.tenant, spec.name));
+  return entry ? std::move(entry.mapped()) : std::vector<std::string>();
+}
+
+Outcome<> Withdrawals::apply(const Tenant& tenant, const std::string& name,
+                             Deployment& deployment) const {
   GuestSpec& spec = deployment.spec;
-  if (deployment.caller_token.empty() && lists_token(record, spec.caller_token_hash))
-    spec.caller_token_hash = record.caller_token_hash;
+  const WithdrawnRecord record = read(tenant, name);
+  std::string& token = spec.caller_token_hash;
+  const bool may_be_forgotten = deployment.file && record.is_full() && record.token.version != 0 &&
+                                token != record.token.hash && token != kClosedToCallers;
+  if (deployment.caller_token.empty() && (lists_token(record, token) || may_be_forgotten)) {
+    std::string lost =
+        token.empty() ? "access with no callers' token" : "its former callers' token";
+    const bool is_known = record.token.is_certain || state_.find(record.token.guest);
+    token = is_known ? present_token(record, GuestId{}) : kClosedToCallers;
+    if (token == kClosedToCallers)
+      lost += ". It is closed until `tercet caller-token` gives it one";
+    deployment.left_out.push_back(std::move(lost));
+  }
   // All else changes by way of the log, and a continuation has that to its end.
   if (spec.archive.value.is_continuation()) return {};
 
   const std::optional<BackupSource>& file = deployment.file;
   const auto is_withdrawn = [&](const GuestSecret& secret) {
-    return lists(record, fingerprint_of(secret)) &&
+    return record.has_withdrawn(print_of(secret)) &&
            !(file && file->given_secrets.contains(secret.label()));
   };
   std::vector<GuestSecret>& secrets = spec.secrets.value;
@@ -122,12 +245,22 @@ Outcome<> Withdrawals::apply(const WithdrawnRecord& record, Deployment& deployme
                   "--unset-{0}",
                   stale->label());
   }
-  std::erase_if(secrets, is_withdrawn);
-  std::erase_if(spec.allowed_calls,
-                [&](const auto& origin) { return lists(record, fingerprint("origin", origin)); });
-  std::erase_if(spec.idempotent_origins.value, [&](const auto& origin) {
-    return lists(record, fingerprint("idempotent", origin));
+  const auto leave_out_if = [&](bool goes, std::string what) {
+    if (goes) deployment.left_out.push_back(std::move(what));
+    return goes;
+  };
+  std::erase_if(secrets, [&](const GuestSecret& secret) {
+    return leave_out_if(is_withdrawn(secret), "--" + secret.label());
   });
+  // A guest that moves to another name has all its own changes, and no review to catch a refusal.
+  if (spec.archive.value.restored_as == RestoredAs::kMove && file && name != file->name) return {};
+  const auto leave_out_origins = [&](const std::string& option, std::vector<std::string>& origins) {
+    std::erase_if(origins, [&](const std::string& origin) {
+      return leave_out_if(record.has_withdrawn(print_of_origin(option, origin)), option + origin);
+    });
+  };
+  leave_out_origins(kAllowCall, spec.allowed_calls);
+  leave_out_origins(kIdempotentOrigin, spec.idempotent_origins.value);
   return {};
 }
 
@@ -137,17 +270,18 @@ void Withdrawals::follow(const Store::Item& item) {
 }
 
 void Withdrawals::tick() {
+  note_encrypted_changes();
   for (const std::string& name : std::exchange(unchecked_, {})) {
     const Guest* guest = state_.find(name);
     if (!guest) continue;
-    const auto withdrawn = lasting_.read<WithdrawnRecord>(withdrawn_key(guest->tenant(), name));
+    const WithdrawnRecord withdrawn = read(guest->tenant(), name);
     if (!lists_token(withdrawn, guest->record.spec.caller_token_hash)) continue;
     context_.log(fmt::format("{}: etcd had a withdrawn token, and is given the present one", name));
     cluster::GuestRecord record = guest->record;
-    record.spec.caller_token_hash = withdrawn.caller_token_hash;
+    record.spec.caller_token_hash = present_token(withdrawn, guest->id());
     std::optional<Upgrade>& upgrade = record.spec.upgrade;
     if (upgrade && lists_token(withdrawn, upgrade->to.caller_token_hash))
-      upgrade->to.caller_token_hash = withdrawn.caller_token_hash;
+      upgrade->to.caller_token_hash = record.spec.caller_token_hash;
     state_.revise(record, record.assignment);
   }
 }
