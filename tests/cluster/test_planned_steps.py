@@ -30,8 +30,10 @@ class PlannedSteps(ShopTest):
             orders = [pool.submit(request, "POST", urls[card % len(urls)] + "/charge", {"card": card, "amount": 5})
                       for card in self.bank.held]
             wait_until("the bank has them all", lambda: len(self.bank.arrivals) == count)
-            step()
-            self.bank.answering.set()
+            try:
+                step()
+            finally:
+                self.bank.answering.set()
         self.assertEqual(len(self.bank.arrivals), count)
         return [order.result().status for order in orders]
 
@@ -52,9 +54,21 @@ class PlannedSteps(ShopTest):
             cluster.send(signal.SIGTERM, "g1")
             wait_until("the guest has moved", lambda: cluster.guest("shop")["gateway"] == "g2")
             time.sleep(3)
+            self.assertRaises(ConnectionRefusedError, request, "GET", cluster.nodes["g1"]["url"] + "/g/shop/approved")
 
         self.assertEqual(self.order_during(stop), [200] * 10)
         cluster.await_exit("g1")
+
+    @quiet
+    def test_a_gateway_that_stops_stays_for_what_it_has_passed_on(self):
+        cluster = self.start(hosts=3, gateways=2)
+
+        def stop():
+            cluster.send(signal.SIGTERM, "g2")
+            time.sleep(3)
+
+        self.assertEqual(self.order_during(stop), [200] * 10)
+        cluster.await_exit("g2")
 
     @quiet
     def test_a_gateway_that_stops_stays_while_its_successor_has_no_room_for_results(self):

@@ -197,11 +197,10 @@ class GatewayRole final : public node::NodeRole {
     };
     wait_for(may_go, node_.loop().now() + kLastCalls, [this, done] {
       agent_->leave([this, done] {
-        const Task linger = [this, done] { answer_last_inquiries(done); };
-        asked_of_calls_at_ = node_.loop().now();
-        last_replies_ = node_.loop().make_timer(linger);
-        last_replies_->set(node_.loop().now() + kLastReplies);
-        relay_->drain([this, linger] { clients_->drain(linger); });
+        asked_of_calls_at_ = last_replies_from_ = node_.loop().now();
+        relay_->drain([this] { has_relay_drained_ = true; });
+        clients_->drain([this] { have_clients_drained_ = true; });
+        give_last_answers(done);
       });
     });
   }
@@ -264,23 +263,17 @@ class GatewayRole final : public node::NodeRole {
   }
 
  private:
-  // A gateway that stops stays for the replies that it has claimed.
-  Respond counting_claim(Respond respond) {
-    ++open_claims_;
-    return [this, respond = std::move(respond)](const Answer& answer) {
-      --open_claims_;
-      claims_written_by_ = node_.loop().now() + kLastReplies;
-      respond(answer);
-    };
-  }
-
-  void answer_last_inquiries(const Task& done) {
+  // It stays for the requests that it has passed on or claimed, and for questions about its calls.
+  void give_last_answers(const Task& done) {
     const auto is_over = [this] {
       const RealTime now = node_.loop().now();
-      if (!agent_->knows_other_gateways()) return true;
-      if (open_claims_ > 0 || now < claims_written_by_) return false;
-      return !gateway_.may_have_call_news() || (now - asked_of_calls_at_ > kLastInquiries &&
-                                                !gateway_.has_unclaimed_calls(now - kSlowTakeover));
+      const bool is_last = !agent_->knows_other_gateways();
+      if (!is_last && !relay_->is_idle()) last_replies_from_ = now;
+      const bool has_replied = has_relay_drained_ && have_clients_drained_ && relay_->is_idle();
+      if (!has_replied && now - last_replies_from_ < kLastReplies) return false;
+      return is_last || !gateway_.may_have_call_news() ||
+             (now - asked_of_calls_at_ > kLastInquiries &&
+              !gateway_.has_unclaimed_calls(now - kSlowTakeover));
     };
     wait_for(is_over, node_.loop().now() + front::OutboundCaller::kLongestTimeout + kLastInquiries,
              done);
@@ -387,10 +380,8 @@ class GatewayRole final : public node::NodeRole {
     options.have_clients_been_read = [this](RealTime tick) {
       return clients_->have_been_read(tick);
     };
-    options.pass_on = [this](GuestId guest, Epoch ended, const ClientInput& input, Await await,
-                             Respond respond, Arrival arrival) {
-      if (await == Await::kClaimedReply) respond = counting_claim(std::move(respond));
-      relay_->pass_on(guest, ended, input, await, std::move(respond), arrival);
+    options.pass_on = [this](auto&&... request) {
+      relay_->pass_on(std::forward<decltype(request)>(request)...);
     };
     options.on_report = [this](const GuestReport& report) { agent_->report(report); };
     options.on_unreached = [this](std::vector<HostId> hosts) {
@@ -575,8 +566,9 @@ class GatewayRole final : public node::NodeRole {
   std::unique_ptr<Timer> last_replies_;
   std::unique_ptr<Timer> leaving_timer_;
   RealTime asked_of_calls_at_;
-  size_t open_claims_ = 0;
-  RealTime claims_written_by_;
+  RealTime last_replies_from_;
+  bool has_relay_drained_ = false;
+  bool have_clients_drained_ = false;
 };
 
 }  // namespace

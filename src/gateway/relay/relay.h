@@ -63,6 +63,8 @@ class Relay {
   void on_routes_changed() { review_soon(); }
   // Asks to be passed nothing more, and calls `drained` once all that it has taken is answered.
   void drain(Task drained);
+  // No request is held, and no answer is owed or awaited.
+  bool is_idle() const;
 
   const RelayCounters& counters() const { return counters_; }
 
@@ -99,7 +101,6 @@ class Relay {
   void review();
   bool give_up_superseded();
   void review_held(HeldOfGuest& held, RealTime now);
-  bool is_idle() const;
 
   Loop& loop_;
   Network& network_;
