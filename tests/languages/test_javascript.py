@@ -257,17 +257,6 @@ class JavaScript(ClusterTest):
         program = f'const answer = await fetch("{self.outside.origin}"); return [await answer.text(), answer.statusText];'
         self.assertEqual(self.await_reply("POST", "/evaluate", program).json, ["/re%C3%A7us?n=%E2%82%AC", "Payment Required"])
 
-    def test_a_request_by_host_name_has_the_url_that_its_client_used(self):
-        url = self.cluster.report("deploy", "shop", BUILD / "languages/javascript.wasm", "--host-name=shop.example")["url"]
-        self.addCleanup(self.cluster.run, "stop", "shop", "--yes")
-        gateway = re.match(r"\w+://[^/]+", url)[0]
-        forged = {"Forwarded": 'by=_tercet;proto=https;host="other.example"'}
-        for path, headers, origin in [("", {"Host": "Shop.Example:8080"}, "http://shop.example:8080"),
-                                      ("", {"Host": "shop.example:443", "X-Forwarded-Proto": "https"}, "https://shop.example"),
-                                      ("", {"Host": "shop.example:1@other.example"} | forged, "http://shop.example"),
-                                      ("/g/shop", forged, "http://shop")]:
-            self.assertEqual(request("GET", f"{gateway}{path}/address", None, headers).body.decode(), f"{origin}/address")
-
     def test_jose_signs_and_verifies_with_hs256(self):
         secret = os.urandom(32)
         token, card = request("POST", self.url + "/sign", secret).json
@@ -350,6 +339,18 @@ class JavaScript(ClusterTest):
         self.assertEqual(self.get("/count").json, 2)
         self.cluster.run("upgrade", "app", "--env=SETTING=c")
         self.assertEqual((self.get("/count").json, self.get("/env").json), (3, ["c", "c"]))
+
+
+class HostName(ClusterTest):
+    def test_a_request_by_host_name_has_the_url_that_its_client_used(self):
+        url = self.start(hosts=3).report("deploy", "shop", BUILD / "languages/javascript.wasm", "--host-name=shop.example")["url"]
+        gateway = re.match(r"\w+://[^/]+", url)[0]
+        forged = {"Forwarded": 'by=_tercet;proto=https;host="other.example"'}
+        for path, headers, origin in [("", {"Host": "Shop.Example:8080"}, "http://shop.example:8080"),
+                                      ("", {"Host": "shop.example:443", "X-Forwarded-Proto": "https"}, "https://shop.example"),
+                                      ("", {"Host": "shop.example:1@other.example"} | forged, "http://shop.example"),
+                                      ("/g/shop", forged, "http://shop")]:
+            self.assertEqual(request("GET", f"{gateway}{path}/address", None, headers).body.decode(), f"{origin}/address")
 
 
 class NumberedName(ClusterTest):
