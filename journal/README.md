@@ -92,6 +92,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [Why a rebuild is safe](why-a-rebuild-is-safe.md)
 - [Keeping a host's snapshots sound](keeping-snapshots-sound.md)
 - [Prepare a restore, then commit](prepare-a-restore-then-commit.md): nothing is sealed or deleted before its successor has been rehearsed.
+- [One successor for a final backup](one-successor-for-a-final-backup.md): the stop records the file's state, and a restore uses that record up.
 
 ## Placement and control
 

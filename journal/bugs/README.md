@@ -326,6 +326,7 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 
 These include bugs that their mends caused. [The known issues](../../README.md#known-issues) say what is left of each.
 
+- [A sound fourth seat was retired after a slow request](a-fourth-seat-was-retired-after-a-slow-request.md)
 - [Acquirer approves on a redirect](acquirer-approves-on-a-redirect.md)
 - [An order waited for a dead leader](an-order-waited-for-a-dead-leader.md)
 - [An answered webhook was sent again](answered-webhook-is-sent-again.md)
@@ -339,11 +340,15 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [Calls had no User-Agent](calls-have-no-user-agent.md)
 - [`tercet calls` printed a secret](calls-prints-a-secret.md)
 - [A continuation halted on one bad request](continuation-halts-on-one-bad-request.md)
+- [`--continue` took any backup of format 3](continue-takes-an-old-releases-hourly-backup.md)
+- [`--continue` took one file twice](continue-takes-one-file-twice.md)
+- [A crashed import exhausted the hosts' memory](crashed-import-exhausts-the-hosts.md)
 - [A damaged module doomed later guests](damaged-module-dooms-later-guests.md)
 - [Dead merchants' names failed the bank's calls](dead-merchants-names-fail-the-banks-calls.md)
 - [A deployment before a rebuild took a lost name](deploy-before-a-rebuild-takes-a-lost-name.md)
 - [Drain calls the last copies no replicas](drain-calls-the-last-copies-no-replicas.md)
 - [Drain misses a quarantined guests seats](drain-misses-a-quarantined-guests-seats.md)
+- [An emptied archiver stranded a restore](emptied-archiver-strands-a-restore.md)
 - [A store's ordinary failures blocked every restore from S3](empty-page-of-s3-blocks-the-copy-and-the-restore.md)
 - [The end of an overlap split the replicas](end-of-overlap-splits-the-replicas.md)
 - [Example ledger holds money for ever](example-ledger-holds-money-for-ever.md)
@@ -351,6 +356,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [One timer or webhook blocked all others in a full store](failing-timer-blocks-the-purge.md)
 - [A fast client's repeat charged again after a restore](fast-clients-repeat-charges-after-a-restore.md)
 - [A damaged journal passed for a shorter one](flipped-bit-in-the-archive-charges-twice.md)
+- [A forced recovery dropped inputs that the gateway had (K2, K3)](forced-recovery-drops-inputs-that-a-gateway-has.md)
 - [Four replicas lose payments with a zone](four-replicas-lose-payments-with-a-zone.md)
 - [A full store refused the calls that would have emptied it](full-store-cannot-send-what-would-empty-it.md)
 - [A nearly full store charged cards and did not book them](full-store-charges-and-does-not-book.md)
@@ -369,20 +375,25 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [JavaScript silently differed from Node](javascript-differs-from-node.md)
 - [JavaScript garbled a timer's name](javascript-garbles-a-timers-name.md)
 - [A JavaScript scan skipped a key that was written just ahead of it](javascript-scan-skips-a-key-ahead.md)
+- [A large ledger never regained its fourth replica](large-ledger-never-regains-its-fourth-replica.md)
 - [A large result gave clients each other's replies](large-result-gives-clients-each-others-replies.md)
 - [leaders-death-amid-replace-leaves-no-guest](leaders-death-amid-replace-leaves-no-guest.md)
 - [A listening server lost a call's result](listening-server-loses-a-calls-result.md)
 - [Log file lets an upgrade empty a ledger](log-file-lets-an-upgrade-empty-a-ledger.md)
 - [A long host name failed a neighbour's payment](long-host-name-fails-a-neighbours-payment.md)
 - [A long queue made a guest unrestorable](long-queue-makes-a-guest-unrestorable.md)
+- [A lost archiver held an original for ever](lost-archiver-holds-an-original-for-ever.md)
 - [lost-archiver-strands-a-restore](lost-archiver-strands-a-restore.md)
 - [A lower limit on calls spoiled the archive](lower-open-calls-spoils-the-archive.md)
 - [A lowered quota spoiled the archive](lowered-quota-spoils-the-archive.md)
 - [`tercet machine` killed a gateway with an open payment](machine-kills-a-gateway-with-an-open-payment.md)
+- [Many moves wedged the leader](many-moves-wedge-the-leader.md)
+- [Many secrets made a guest unrestorable](many-secrets-make-a-guest-unrestorable.md)
 - [One missing file stalled the whole copy in S3](missing-file-stalls-the-whole-s3-copy.md)
 - [Misspelt decision charges twice](misspelt-decision-charges-twice.md)
 - [Misspelt member opens a guest](misspelt-member-opens-a-guest.md)
 - [A move lost an origin that a former namesake had given up](move-drops-an-origin-of-a-former-namesake.md)
+- [A move let two seats decide for longer](move-lets-two-seats-decide-for-longer.md)
 - [Move throws away the last copy](move-throws-away-the-last-copy.md)
 - [A new guest pushed out the backups of a tenant's stopped one](namesake-deletes-a-tenants-backups.md)
 - [A guest that was deployed just after a rebuild was stopped with no archive](new-guest-after-a-rebuild-is-stopped-unarchived.md)
@@ -392,6 +403,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [An old etcd emptied a newer guest's archive](old-etcd-empties-a-newer-guests-archive.md)
 - [A stopped guest served again](old-etcd-revives-a-stopped-guest.md)
 - [An old or lost etcd let a revoked tenant or node back in](old-etcd-revives-a-tenants-withdrawn-token.md)
+- [A recorded restore struck long after](old-leader-leaves-a-restore-to-strike-later.md)
 - [Old program keeps a replaced secret](old-program-keeps-a-replaced-secret.md)
 - [Old rust program eats new timers](old-rust-program-eats-new-timers.md)
 - [One burst of uploads blocked all for good](one-burst-of-uploads-blocks-all-for-good.md)
@@ -413,6 +425,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A redirect to unescaped UTF-8 was garbled](redirect-garbles-an-accent.md)
 - [refused-restore-halts-a-quarantined-guest](refused-restore-halts-a-quarantined-guest.md)
 - [refused-restore-halts-a-rebuilt-guest](refused-restore-halts-a-rebuilt-guest.md)
+- [A refused stop threw away the last copy](refused-stop-throws-away-the-last-copy.md)
 - [Removed overlap stays and charges twice](removed-overlap-stays-and-charges-twice.md)
 - [A repeated roll left a machine drained](repeated-roll-leaves-a-machine-drained.md)
 - [replace-deletes-a-guest-it-cannot-start](replace-deletes-a-guest-it-cannot-start.md)
@@ -420,8 +433,12 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A restart reordered answered requests](restart-reorders-answered-requests.md)
 - [A resting gateway neither served nor refused](resting-gateway-neither-serves-nor-refuses.md)
 - [A restore amid an overlap booked no charge](restore-amid-overlap-books-no-charge.md)
+- [A restore fired timers early](restore-fires-timers-early.md)
+- [A restore took an older guest of the name](restore-takes-an-older-namesake.md)
+- [A restored guest repeated its random keys](restored-guest-repeats-its-random-keys.md)
 - [Revoke destroys a guest](revoke-destroys-a-guest.md)
 - [A revoked token outlived an overlap](revoked-token-outlives-an-overlap.md)
+- [A rewritten ledger stopped all its hosts](rewritten-ledger-stops-all-its-hosts.md)
 - [Roll charges open orders twice](roll-charges-open-orders-twice.md)
 - [Roll restarts the only new gateway](roll-restarts-the-only-new-gateway.md)
 - [A rotation shut out every client](rotation-shuts-out-every-client.md)
@@ -431,21 +448,33 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [Setting under a table opens a guest](setting-under-a-table-opens-a-guest.md)
 - [A stopping gateway dropped results that it had yet to hand over](sigterm-drops-results-not-yet-handed-over.md)
 - [A site's restore dropped a call to a sibling](site-restore-drops-a-call-to-a-sibling.md)
+- [A site's restore failed calls between guests](site-restore-fails-calls-between-guests.md)
+- [`restore --site` left a guest out](site-restore-leaves-a-guest-out.md)
+- [`restore --site` revived a stopped guest](site-restore-revives-a-stopped-guest.md)
+- [The advice of `restore --site` gave an empty guest](site-restores-advice-gives-an-empty-guest.md)
+- [A slow archiver had an old call sent again](slow-calendar-resends-an-old-call.md)
 - [A slow download blocked a connection's payments](slow-download-blocks-a-connections-payments.md)
+- [A stall of etcd spoilt a final backup](slow-etcd-spoils-a-final-backup.md)
 - [A slow guest shut nginx for all](slow-guest-shuts-nginx-for-all.md)
 - [A slow partner turned the clock back](slow-partner-turns-the-clock-back.md)
 - [A small guest's backup was refused](small-guests-backup-is-refused.md)
 - [Spare old controller charges twice](spare-old-controller-charges-twice.md)
 - [The status and a roll took a broken etcd for whole](status-hides-a-dead-etcd.md)
 - [stop-after-a-rebuild-skips-the-archive](stop-after-a-rebuild-skips-the-archive.md)
+- [A second command spoilt the file of `stop --backup`](stop-backup-misses-payments.md)
 - [stop-of-a-quarantined-guest-has-no-fence](stop-of-a-quarantined-guest-has-no-fence.md)
 - [A tenant was told to stop its guest](tenant-is-told-to-stop-its-guest.md)
 - [One tenant's builds filled every archiver](tenants-churn-fills-the-archivers.md)
+- [Two old disks pass for current ones (K18)](two-old-disks-pass-for-current.md)
 - [An undone upgrade killed an old program](undone-upgrade-kills-an-old-program.md)
+- [An undone upgrade stranded a fourth replica (K43)](undone-upgrade-strands-a-fourth-replica.md)
 - [A webhook that no gateway would send was committed](unsendable-webhook-is-committed.md)
 - [A repeat with no signature got a signer's reply](unsigned-repeat-gets-a-signers-reply.md)
+- [A fork from before `--allow-call` charged twice](until-before-allow-call-charges-twice.md)
 - [A restore brought back a withdrawn token or secret](until-brings-a-withdrawn-token-back.md)
 - [`--until` went by one gateway's calendar](until-goes-to-the-wrong-moment.md)
+- [`--until` took a stale archiver's end](until-takes-a-stale-archivers-end.md)
+- [An update of libc stopped hosts compiling](update-of-libc-stops-hosts-compiling.md)
 - [Upgrade drops a captures result](upgrade-drops-a-captures-result.md)
 - [An upgrade dropped a Go call that waited its turn](upgrade-drops-a-go-call-that-waits-its-turn.md)
 - [The guide restarted a missing unit](upgrade-guide-restarts-a-missing-unit.md)
