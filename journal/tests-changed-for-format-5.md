@@ -52,4 +52,6 @@ Also, `promises.roll` still starts from format 3, so no roll from 0.2.0 has its 
 | script | exit | why | its scene is kept by |
 | --- | --- | --- | --- |
 | `retry-after-is-answered-for-ever` | 1 | Its guest frees a key by `no-store`. | `cluster.keys` |
-| `tenant-is-told-to-stop-its-guest` | 2 | It waits for format 4. | `cluster.true_words` |
+| `tenant-is-told-to-stop-its-guest` | 2 | It waits for format 4. A copy that waits for 5 exits 0. | `cluster.true_words` |
+| `overlap-waits-for-a-long-report` | 1 | It relies on the template's `overlap`. A copy that deploys with `--overlap` exits 0. | `languages.tellers` |
+| `waiting-go-transaction-loses-deposits`, `old-program-keeps-a-replaced-secret`, `old-rust-program-eats-new-timers` | 2 | The same | `languages.tellers`, `DrainingProgram` |
