@@ -3,6 +3,8 @@
 from harness import wait_until
 from sites import SiteTest, flip_a_bit
 
+PREAMBLE, BLOCK_HEADER = 40, 12
+
 
 class DamagedJournals(SiteTest):
     def setUp(self):
@@ -12,6 +14,12 @@ class DamagedJournals(SiteTest):
         self.middle = len(self.journal.read_bytes().rstrip(b"\0")) + 100
         for _ in range(9):
             self.pay()
+
+    def block_starts(self):
+        content, starts = self.journal.read_bytes(), [PREAMBLE]
+        while size := int.from_bytes(content[starts[-1]:starts[-1] + 4], "little"):
+            starts.append(starts[-1] + BLOCK_HEADER + size)
+        return starts
 
     def check_that_only_force_restores(self):
         self.open_new_site("a1")
@@ -27,7 +35,20 @@ class DamagedJournals(SiteTest):
         self.assertEqual(self.restore("--force").returncode, 0)
         self.assertGreater(self.pay(), 1)
 
-    def test_nor_is_a_cut(self):
+    def test_nor_is_it_if_a_cut_of_power_has_lost_the_mark(self):
+        self.lose_site()
+        flip_a_bit(self.journal, self.block_starts()[-4] + BLOCK_HEADER)
+        (self.archive_of("a1") / "journal-end").unlink()
+        self.check_that_only_force_restores()
+
+    def test_the_old_blocks_of_a_reused_file_are_no_damage(self):
+        self.lose_site()
+        content, (first, *_, end) = self.journal.read_bytes(), self.block_starts()
+        self.journal.write_bytes(content[:end] + content[first:end])
+        self.open_new_site("a1")
+        self.assertRestores(10)
+
+    def test_a_cut_is_not_taken_for_the_end(self):
         self.lose_site()
         self.journal.write_bytes(self.journal.read_bytes()[:self.middle])
         self.check_that_only_force_restores()

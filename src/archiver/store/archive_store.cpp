@@ -84,9 +84,12 @@ Result<> ArchiveStore::read_disk() {
       if (is_sound) catalog_.apply(std::move(change));
     }
   };
-  const auto accept = [&](bool is_damaged) -> Result<> {
+  const auto accept = [&](const storage::WriteAheadLog::Remains& remains) -> Result<> {
     if (!is_sound) return fail("the journal is damaged, or does not belong with the catalog");
     TERCET_TRY(make_room(*names));
+    const Bytes stray = open_block(key_, remains.block.value_or("")).value_or("");
+    const bool is_damaged =
+        remains.has_later_segment || Decoder(ByteView(stray)).take<uint64_t>() > last_block_;
     return is_damaged || last_block_ < *confirmed ? stop_vouching() : Result<>();
   };
   auto journal = storage::WriteAheadLog::open(disk_, {}, replay, accept);

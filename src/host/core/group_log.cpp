@@ -72,7 +72,7 @@ Result<std::map<GuestId, GroupLog::Records>> GroupLog::open(Disk& disk, const Ac
         }
         ++ticket_;
       },
-      [&](bool /*is_damaged*/) -> Result<> {
+      [&](const auto& /*remains*/) -> Result<> {
         if (!understood)
           return fail("the log was written by another release: run that one, or wipe it");
         return accept ? accept(guests) : Result<>();

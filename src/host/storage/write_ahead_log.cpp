@@ -32,11 +32,13 @@ Result<SharedBytes> read_all(File& file) {
 
 // `rest` begins with a bad block. The next is chained to what that one's header says or, if that
 // is the damaged part, to its payload.
-bool is_followed_by_a_block(ByteView rest, Chain before) {
-  if (rest.size() < kBlockHeaderSize || rest.size() < claimed_block_size(rest)) return false;
+std::optional<Bytes> block_after(ByteView rest, Chain before) {
+  if (rest.size() < kBlockHeaderSize || rest.size() < claimed_block_size(rest)) return std::nullopt;
   const ByteView bad = take_prefix(rest, claimed_block_size(rest));
-  return parse_block(rest, claimed_chain(bad)) ||
-         parse_block(rest, checksum(bad.substr(kBlockHeaderSize), before));
+  for (const Chain chain : {claimed_chain(bad), checksum(bad.substr(kBlockHeaderSize), before)}) {
+    if (const std::optional<Block> next = parse_block(rest, chain)) return Bytes(next->payload);
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -60,7 +62,7 @@ uint64_t SegmentScrub::step() {
 
 Result<std::unique_ptr<WriteAheadLog>> WriteAheadLog::open(
     Disk& disk, Options options, const Visitor& visit,
-    const std::function<Result<>(bool is_damaged)>& accept) {
+    const std::function<Result<>(const Remains&)>& accept) {
   const auto segments = list_numbers(disk, kPrefix);
   TERCET_TRY(segments);
   std::unique_ptr<WriteAheadLog> log(new WriteAheadLog(disk, options));
@@ -73,7 +75,7 @@ Result<std::unique_ptr<WriteAheadLog>> WriteAheadLog::open(
     TERCET_TRY(continues);
     if (!*continues) break;
   }
-  if (accept) TERCET_TRY(accept(log->is_damaged_));
+  if (accept) TERCET_TRY(accept(std::exchange(log->remains_, {})));
 
   // Newest first, so that a crash in here cannot leave a later segment looking like the oldest.
   for (auto lost = segments->rbegin(); lost != segments->rend(); ++lost) {
@@ -95,8 +97,8 @@ Result<bool> WriteAheadLog::replay(Segment segment, const Visitor& visit) {
   TERCET_TRY(parsed);
   const std::optional<Preamble>& preamble = *parsed;
   if (!preamble || preamble->subject != segment || segment != current_ + 1) return false;
-  is_damaged_ = file_ && preamble->follows != chain_;
-  if (is_damaged_) return false;
+  remains_.has_later_segment = file_ && preamble->follows != chain_;
+  if (remains_.has_later_segment) return false;
 
   file_ = std::move(*file);
   current_ = segment;
@@ -109,7 +111,7 @@ Result<bool> WriteAheadLog::replay(Segment segment, const Visitor& visit) {
     chain_ = block->chain;
     end_ += block->size();
   }
-  is_damaged_ = is_followed_by_a_block(bytes->view().substr(end_), chain_);
+  remains_.block = block_after(bytes->view().substr(end_), chain_);
   ends_[segment] = end_;
   buffer_ = bytes->view().substr(last_write, end_ - last_write);
   return true;

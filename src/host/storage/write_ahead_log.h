@@ -47,13 +47,19 @@ class WriteAheadLog {
   };
   using Visitor = std::function<void(Segment, SharedBytes block)>;
 
+  // What lies beyond the first bad block.
+  struct Remains {
+    bool has_later_segment = false;  // No crash can cause that.
+    // A sound one just after it. Either the log is damaged, or both are from the file's former use.
+    std::optional<Bytes> block;
+  };
+
   // Replays the blocks in order, up to the first that is torn or damaged. That one and all after
   // it are gone for good, so a damaged log is merely an old one. All that was replayed is durable.
-  // `accept` is asked after the last block. If it fails, nothing has been written. It is told if
-  // the log is seen to go on after the bad block, which no crash can cause.
+  // `accept` is asked after the last block. If it fails, nothing has been written.
   static Result<std::unique_ptr<WriteAheadLog>> open(
       Disk& disk, Options options, const Visitor& visit,
-      const std::function<Result<>(bool is_damaged)>& accept = nullptr);
+      const std::function<Result<>(const Remains&)>& accept = nullptr);
 
   // Writes one block of any size and syncs it. After one failure, every commit fails.
   Result<Segment> commit(ByteView block);
@@ -84,7 +90,7 @@ class WriteAheadLog {
   Segment current_ = 0;
   std::map<Segment, uint64_t> ends_;  // Of the segments from the oldest to the current one.
   Segment spares_ = 0;  // Discarded files, already named as the segments after the current one.
-  bool is_damaged_ = false;
+  Remains remains_;
   bool busy_ = false;  // The segment before the current one was filled.
 
   std::unique_ptr<File> file_;  // Of the current segment. Null if the next commit begins one.
