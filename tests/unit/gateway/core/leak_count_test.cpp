@@ -47,17 +47,16 @@ TEST_F(OneHostsBits, LengthenTheDeadlineUntilSuchStallsShowNoMore) {
   EXPECT_GT(report().leak.value.debt, before.leak.value.debt - 10s);
 }
 
-// In about one round of twenty, the guest is in debt again before any median is late.
 TEST_F(OneHostsBits, OncePaidOffLetTwoSlowDisksMoveTheMedianAgain) {
-  for (int round = 1, moved = 0; moved < 10 || report().counters.late_medians <= 50; ++round) {
-    ASSERT_LE(round, 15);
+  for (int round = 1; round <= 2 || report().counters.late_medians <= 50; ++round) {
+    ASSERT_LE(round, 10);
     const uint64_t before = report().counters.late_medians;
     const Duration usual = std::exchange(machines[0].process->loop.pace.log, 96ms);
     machines[1].process->loop.pace.log = 192ms;  // On average, they take 60 and 120 ms.
     for (int tick = 0; tick < 125; ++tick, world.scheduler.run_for(spec.timing.tick)) send();
     machines[0].process->loop.pace.log = machines[1].process->loop.pace.log = usual;
     world.scheduler.run_for(5s);
-    moved += report().counters.late_medians > before;
+    EXPECT_GT(report().counters.late_medians, before);
     world.scheduler.run_for(report().leak.value.debt);
   }
 }
