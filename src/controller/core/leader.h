@@ -122,7 +122,7 @@ class Leader {
   ServingWaiters waiters_;
   Upgrader upgrader_;
   CommandHandler commands_;
-  SiteRestorer site_restorer_{context_, {mirror_, chain_, state_, archivers_, quotas_, lasting_}};
+  SiteRestorer site_restorer_{context_, {mirror_, chain_, state_, archivers_, lasting_}};
   ArchiveRestorer archive_restorer_{context_,
                                     {mirror_, chain_, state_, archivers_, kept_specs_, stopper_,
                                      deployer_, waiters_, backups_, site_restorer_}};

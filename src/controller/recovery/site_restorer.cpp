@@ -158,19 +158,11 @@ std::vector<ArchivedGuest> SiteRestorer::missing_from(
   return guests;
 }
 
-// Quotas only once, or a repeat would bring back one that has been changed since.
 void SiteRestorer::put_back_records(const archive::SiteRecords& site) {
   namespace keys = cluster::keys;
   LostRecords{context_, parts_.mirror, parts_.chain, parts_.lasting}.put_back(site);
   const std::string mark = keys::kRestoredSites + site.site;
-  if (parts_.mirror.get(mark).value) return;
-  for (const auto& [key, value] : site.records) {
-    if (parts_.mirror.get(key).value) continue;
-    if (!key.starts_with(keys::kQuotas)) continue;
-    if (const auto quota = cluster::parse_record<cluster::QuotaRecord>(value))
-      (void)parts_.quotas.change(key.substr(keys::kQuotas.size()), *quota);
-  }
-  parts_.chain.append({{mark, ""}});
+  if (!parts_.mirror.get(mark).value) parts_.chain.append({{mark, ""}});
 }
 
 }  // namespace tercet::controller

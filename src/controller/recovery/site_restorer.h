@@ -11,7 +11,6 @@
 
 #include "controller/state/archiver_sets.h"
 #include "controller/state/lasting_writer.h"
-#include "controller/state/quotas.h"
 
 namespace tercet::controller {
 
@@ -22,7 +21,6 @@ class SiteRestorer {
     CommitChain& chain;
     const ClusterState& state;
     const ArchiverSets& archivers;
-    Quotas& quotas;
     LastingWriter& lasting;
   };
 
