@@ -286,7 +286,7 @@ class OperatorsRace(ClusterTest):
             time.sleep(0.3)
             cluster.send(signal.SIGCONT, "e1")
         revoked = [host for host, done in zip(cluster.ids("h"), orders) if done.returncode == 0]
-        cluster.await_exit(*revoked)
+        cluster.ended.update(revoked)  # Each exits only if it hears of that before it is shut out.
         self.assertLessEqual(len(revoked), 1)
 
     def test_a_revocation_is_not_undone_by_an_overlap_beside_it(self):
