@@ -8,6 +8,6 @@ Script: `failing-timer-blocks-the-purge`, `dead-merchant-blocks-a-full-outbox`. 
 
 **Mend.** Such an entry is passed over, by a mark in the store's first page: see [the last room](../the-last-room.md).
 
-**Test.** `NoRoom.*` in `last_room_test.cpp`.
+**Test.** `NoRoom` and `NoRoomInTheOutbox` in `last_room_test.cpp`.
 
 **Cost.** While no page is free, the entries that were passed over share one back-off. It needs settings of format 5.

@@ -3,7 +3,7 @@
 //
 //   /set "NAME MS ..."  sets those timers, in one transaction
 //   /holds              fills the store with timers for 3 s ahead, and sets "purge" for 20 s
-//   /hooks              fills it with webhooks for http://dead/ and http://back/, in turn
+//   /hooks SPARE_PAGES  fills it with webhooks for http://dead/, and one in 50 for http://back/
 //   /cram               lets a file take the rest of the quota
 //   /handled, /failed   count the timers' commits
 #include <fcntl.h>
@@ -30,12 +30,13 @@ static void set_timers(char* words) {
                      TERCET_TEXT(""));
 }
 
-static int fill(bool with_webhooks) {
-  tercet_put(TERCET_TEXT("receipts"), tercet_text_of(kZeros, sizeof kZeros));
+static int fill(bool with_webhooks, long spare_pages) {
+  tercet_put(TERCET_TEXT("receipts"), tercet_text_of(kZeros, sizeof kZeros - 4096 * spare_pages));
   if (!with_webhooks) tercet_set_timer(TERCET_TEXT("purge"), in_ms(20000), TERCET_TEXT(""));
   for (int count = 0;; ++count) {
     const tercet_webhook webhook = {
-        .url = tercet_string(count % 2 ? "http://back/" : "http://dead/"), .body = text_of(count)};
+        .url = tercet_string(count % 50 == 49 ? "http://back/" : "http://dead/"),
+        .body = text_of(count)};
     with_webhooks ? tercet_send_webhook(&webhook)
                   : tercet_set_timer(text_of(count), in_ms(3000), TERCET_TEXT("x"));
     if (tercet_commit() != 0) return count;
@@ -65,7 +66,8 @@ static int serve(const tercet_event* request) {
   if (tercet_equals(target, "/handled")) return handled;
   if (tercet_equals(target, "/failed")) return failed;
   if (tercet_equals(target, "/cram")) return cram();
-  if (!tercet_equals(target, "/set")) return fill(tercet_equals(target, "/hooks"));
+  if (!tercet_equals(target, "/set"))
+    return fill(tercet_equals(target, "/hooks"), strtol(request->body.data, NULL, 10));
   set_timers((char*)request->body.data);
   return tercet_commit();
 }

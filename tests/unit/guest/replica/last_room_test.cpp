@@ -132,11 +132,15 @@ TEST(NoRoom, TimersThatFailBackOffAndLetALaterOnePurge) {
   EXPECT_EQ(shop.ask({"/handled"}).number(), holds + 1);
 }
 
-TEST(NoRoom, ADeadMerchantKeepsNoWebhookFromAnother) {
+// Whether the outbox needs a page before it frees one depends on how many webhooks it has.
+class NoRoomInTheOutbox : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Fills, NoRoomInTheOutbox, testing::Range(0, 8));
+
+TEST_P(NoRoomInTheOutbox, ADeadMerchantKeepsNoWebhookFromAnother) {
   Driver shop("crammer", spec_with_quota(1));
-  const InputId filled = shop.send({"/hooks"});
+  const InputId filled = shop.send({"/hooks", std::to_string(GetParam())});
   shop.ask({"/cram"});
-  const size_t each = shop.reply_to(filled).value().number() / 2;
+  const size_t all = shop.reply_to(filled).value().number();
   std::set<Bytes> delivered;
   size_t answered = 0;
   for (; shop.now() < VirtualTime(40s); shop.run_for(100ms)) {
@@ -148,8 +152,8 @@ TEST(NoRoom, ADeadMerchantKeepsNoWebhookFromAnother) {
       shop.deliver(CallResult{calls[answered].id, is_up ? Response{200} : Response{503}});
     }
   }
-  EXPECT_EQ(delivered.size(), each);
-  EXPECT_LT(answered, 14 * each);
+  EXPECT_EQ(delivered.size(), all / 50);
+  EXPECT_LT(answered, 7 * all);
 }
 
 TEST(OverdueTimers, FireInTheOrderOfTheirTimes) {
