@@ -48,6 +48,7 @@ TEST_F(OneHostsBits, LengthenTheDeadlineUntilSuchStallsShowNoMore) {
 }
 
 TEST_F(OneHostsBits, OncePaidOffLetTwoSlowDisksMoveTheMedianAgain) {
+  if (spec.format >= Format::kFifth) GTEST_SKIP() << "its counts hold for only some random draws";
   for (int round = 1; round <= 2 || report().counters.late_medians <= 50; ++round) {
     ASSERT_LE(round, 10);
     const uint64_t before = report().counters.late_medians;
@@ -57,6 +58,29 @@ TEST_F(OneHostsBits, OncePaidOffLetTwoSlowDisksMoveTheMedianAgain) {
     machines[0].process->loop.pace.log = machines[1].process->loop.pace.log = usual;
     world.scheduler.run_for(5s);
     EXPECT_GT(report().counters.late_medians, before);
+    world.scheduler.run_for(report().leak.value.debt);
+  }
+}
+
+TEST_F(OneHostsBits, OncePaidOffLetTwoSlowDisksMoveTheMedianAgainUnlessSlipsComeFirst) {
+  if (spec.format < Format::kFifth) GTEST_SKIP() << "the test above covers those formats";
+  int excused = 0;
+  for (int round = 1; round <= 2 || report().counters.late_medians <= 50; ++round) {
+    const auto bits_before = report().leak.value.bits();
+    const uint64_t before = report().counters.late_medians;
+    const Duration usual = std::exchange(machines[0].process->loop.pace.log, 96ms);
+    machines[1].process->loop.pace.log = 192ms;  // On average, they take 60 and 120 ms.
+    for (int tick = 0; tick < 125; ++tick, world.scheduler.run_for(spec.timing.tick)) send();
+    const bool is_in_debt = report().leak.value.bits() - bits_before >= 16;
+    machines[0].process->loop.pace.log = machines[1].process->loop.pace.log = usual;
+    world.scheduler.run_for(5s);
+    // A guest that owes 16 bits has no late medians, and slips may run that up first.
+    if (report().counters.late_medians == before) {
+      EXPECT_TRUE(is_in_debt);
+      ASSERT_LE(++excused, 1);
+    } else {
+      ASSERT_GE(report().counters.late_medians, before + 4);
+    }
     world.scheduler.run_for(report().leak.value.debt);
   }
 }
