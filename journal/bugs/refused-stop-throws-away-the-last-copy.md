@@ -12,4 +12,4 @@ Found by: a model that tested the fix of refused restores.
 
 **Test.** `test_a_refused_stop_leaves_the_gateway_its_log`
 
-**Cost.** Such a guest is stopped or replaced only with `--force`.
+**Cost.** Such a guest is replaced only with `--force`. Its stop first asks the archivers.

@@ -69,8 +69,9 @@ void Stopper::begin(const Guest& guest, Order order) {
   order.awaits_archive = !is_forced && ArchiveWait::is_needed(guest, parts_.archivers);
   order.had_log = ArchiveWait::gateway_saves(guest);
   // A large ledger serves on while its archivers reread it.
-  const bool may_take_long =
-      most_cold_pages_of(guest.record.spec) > 0 || ArchiveWait::seems_behind(guest);
+  const bool may_take_long = most_cold_pages_of(guest.record.spec) > 0 ||
+                             ArchiveWait::seems_behind(guest) ||
+                             !check_log_is_elsewhere(guest, parts_.health);
   if (order.awaits_archive ? may_take_long : !is_forced && ArchiveWait::is_halted(guest))
     return let_archive_catch_up(guest.id(), std::move(order));
   fence(guest, std::move(order));
@@ -113,14 +114,16 @@ void Stopper::let_archive_catch_up(GuestId id, Order order) {
         if (end == ArchiveWait::End::kNoLog && ArchiveWait::is_needed(*guest, parts_.archivers))
           return waited.done(archive_may_be_behind(name));
         waited.had_log = waited.awaits_archive = end == ArchiveWait::End::kCaughtUp;
+        waited.was_caught_up = waited.awaits_archive;
         fence(*guest, std::move(waited));
       });
   catching_up_[id] = std::move(order);
 }
 
 void Stopper::fence(const Guest& guest, Order order) {
-  if (const Outcome<> safe = check_log_is_elsewhere(guest, parts_.health);
-      !safe && order.awaits_archive)
+  // A fence drops the gateway's log, which the guest would need if it were handed back.
+  const bool may_be_undone = order.awaits_archive && (order.only_holds || !order.was_caught_up);
+  if (may_be_undone && !check_log_is_elsewhere(guest, parts_.health))
     return order.done(archive_may_be_behind(guest.name()));
   ++order.fences;
   const GuestId id = guest.id();

@@ -70,7 +70,8 @@ class Stopper {
     StopTerms terms;
     bool only_holds = false;
     bool awaits_archive = false;
-    bool had_log = false;  // See ArchiveWait.
+    bool was_caught_up = false;  // The archive, just before the fence.
+    bool had_log = false;        // See ArchiveWait.
     unsigned fences = 0;
     std::unique_ptr<ArchiveWait> archive;
 
