@@ -9,7 +9,7 @@ The options below were reasoned. Only those in bold were built.
 | An overdraft | Placement and mounting rely on the quota, and an overdraft ends too. |
 | A commit that blocks until there is room | The request that would purge could never run. |
 | Every result waits while the store is full | Small bookings that fit would wait for an operator. |
-| **A result waits while the room is less than it may need** | The need is capped at the margin, so the status shows a full store whenever one waits for long. |
+| **A result waits while the room is less than it may need** | The need is capped at the margin, so the status shows a full store whenever one waits for long. It is also capped at the reserve, or [a result waits for room that nobody kept](bugs/result-waits-for-room-it-does-not-need.md). |
 
 A handler may sleep before it books, and then all 60 results would be let in on the same room. So large results that no commit has followed count against it, for up to 10 s, and only while the program has a wake-up within that time. That needs no timer of the engine's, and a program that gathers all its results first cannot hang by it.
 
@@ -25,8 +25,8 @@ Those before the mark come again together. The least of their own delays would h
 | --- | --- |
 | The program says that its booking frees room | Programs that exist would stay stuck. |
 | One at a time, until a booking takes a page | A handler that sleeps is never seen to book, and would go on charging. |
-| **One at a time, and none to an origin that has taken one, until a booking adds nothing** | A program that only charges is refused as before. One that has just started gets one call, with room to book it. |
+| **One at a time, and none to an origin that has taken one, until a booking adds nothing** | Built, and undone. |
 
-At first only a booking that shrank the store counted. One deletion of a key that was not there then barred its sender for good.
+The guess was that a program which only charges would be refused as before. But one that books in two commits [charged without end](bugs/full-store-charges-without-end.md). The host cannot tell a charge from a call that frees room, so again no call leaves. The first option is the one left to try.
 
-**What is left.** A booking may still fail if it is far larger than its result and than every earlier one, or if its handler waits for another call, or sleeps while other work fills the store. Calls that leave after a first result, and before there is a store, are not tracked. A store whose last pages went to a file, or whose program charges and sends at one origin, needs a larger quota before it can send.
+**What is left.** A booking may still fail if it is far larger than its result and than every earlier one, or larger than the reserve, or if its handler waits for another call, or sleeps while other work fills the store. Calls that leave after a first result, and before there is a store, are not tracked. A full store must delete keys or get a larger quota before it can call.

@@ -4,10 +4,8 @@ Script: `full-store-cannot-send-what-would-empty-it` (K54). Found by a model's o
 
 **How it showed.** A guest that deletes each record once a partner has taken it could send none of its 81.
 
-**Cause.** Every POST was refused within the margin, whatever its booking would do.
+**Cause.** Every POST is refused within the margin, whatever its booking would do.
 
-**Mend.** Ordinary commits leave a few pages, on which one call at a time may leave while bookings add nothing: see [the last room](../the-last-room.md).
+**Still open.** One call at a time was let out, on pages that ordinary commits left. That [lost bookings](full-store-charges-without-end.md), which is worse, and was undone. [The last room](../the-last-room.md) has the options. Delete keys or raise `--data-mib`, or send by webhooks, which leave a full store.
 
-**Test.** `LastRoom.*` in `last_room_test.cpp`.
-
-**Cost.** Ordinary commits have up to 512 KiB less of the quota. A program's first call to an origin now leaves from a full store, with room to book it, since nothing tells it from one that frees room. It needs settings of format 5.
+**Test.** `test_a_full_store_can_send_the_records_that_it_would_then_delete` in `test_open_store.py`, which is expected to fail.

@@ -6,8 +6,8 @@ Script: `go-ignores-its-time-zone`. Found by a model's outside check.
 
 **Cause.** Go's port to WASI never reads `TZ`.
 
-**Mend.** The SDK loads that zone into `time.Local`, and the program does not start if it is unknown. C's library has no zones, which languages.md now says.
+**Mend.** The SDK loads that zone into `time.Local`. An unknown one gives UTC, as natively, and a line in the log. At first it stopped the start, which broke programs that had run with `TZ=UTC0`. C's library has no zones, which languages.md now says.
 
-**Test.** `test_local_time_follows_tz` in `test_books.py`.
+**Test.** `test_local_time_*` in `test_books.py`.
 
 **Cost.** The program must be built again.

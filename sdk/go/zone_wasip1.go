@@ -15,7 +15,8 @@ func init() {
 	}
 	zone, err := time.LoadLocation(name)
 	if err != nil {
-		panic("tercet: TZ must name a zone, such as Europe/Paris: " + err.Error())
+		println("tercet: local time is UTC, since TZ names no zone such as Europe/Paris:", name)
+		return
 	}
 	// Packages that began earlier may hold the pointer. Its first use would overwrite it.
 	_ = time.Local.String()

@@ -126,7 +126,11 @@ class InGo(Books, ClusterTest):
     def test_local_time_follows_tz(self):
         self.open_shop("--env=TZ=America/New_York")
         self.assertEqual(self.ask("/new-year"), "2026-12-31T21:00:00-05:00")
-        self.assertNotEqual(self.cluster.run("upgrade", "shop", "--env=TZ=Atlantis", "--discard-memory", check=False).returncode, 0)
+
+    def test_local_time_is_utc_if_tz_names_no_zone(self):
+        self.open_shop("--env=TZ=UTC0")
+        self.assertEqual(self.ask("/new-year"), "2027-01-01T02:00:00Z")
+        wait_until("the log says so", lambda: "local time is UTC" in self.cluster.run("logs", "shop").stdout)
 
     def test_a_query_may_have_an_accent(self):
         self.open_shop()

@@ -270,11 +270,10 @@ class JavaScript(ClusterTest):
              "The transaction has ended", "A transaction must end before a call or another transaction"],
             ["bytes"], [255, 0]])
 
-    def test_a_full_store_shows_in_the_status_and_lets_no_charge_leave_but_one_that_it_books(self):
+    def test_a_full_store_shows_in_the_status_and_lets_no_charge_leave(self):
         self.await_reply("GET", "/fillStore")
         wait_until("the status says so", lambda: "its store is full" in self.cluster.run("status").stdout)
         self.assertGreater(self.cluster.guest("app")["data_used_percent"], 74)
-        self.assertEqual(self.await_reply("POST", f"/chargeAndBook?url={self.outside.origin}/ask").json, "booked")
         reply = request("POST", f"{self.url}/call?url={self.outside.origin}/ask", "{}")
         self.assertEqual((reply.status, reply.json), (502, "TypeError"))
         self.await_log("the store is full")
@@ -351,6 +350,14 @@ class HostName(ClusterTest):
                                       ("", {"Host": "shop.example:1@other.example"} | forged, "http://shop.example"),
                                       ("/g/shop", forged, "http://shop")]:
             self.assertEqual(request("GET", f"{gateway}{path}/address", None, headers).body.decode(), f"{origin}/address")
+
+    def test_a_sibling_keeps_its_own_url_when_its_caller_passes_headers_on(self):
+        cluster, module = self.start(hosts=7), BUILD / "languages/javascript.wasm"
+        cluster.run("deploy", "back", module)
+        cluster.run("deploy", "shop", module, "--allow-call=http://back.tercet")
+        headers = json.dumps({"Forwarded": 'by=_tercet;proto=https;host="shop.example"'})
+        program = f'return (await fetch("http://back.tercet/address", {{ headers: {headers} }})).text();'
+        self.assertEqual(cluster.insist("shop", "POST", "/evaluate", program).json, "http://back/address")
 
 
 class NumberedName(ClusterTest):

@@ -19,3 +19,13 @@ class OpenStore(ClusterTest):
                     "--allow-call", bank.origin)
         booked = int(cluster.insist("shop", "POST", "/charge").body)
         demand(booked == 10, f"10 cards were charged, and {booked} booked")
+
+    @open_bug
+    def test_a_full_store_can_send_the_records_that_it_would_then_delete(self):
+        partner = self.enterContext(Outside(is_held=lambda *_: False))
+        cluster = self.start(hosts=3)
+        cluster.run("deploy", "shop", BUILD / "languages/javascript.wasm", "--data-mib=2", "--allow-call", partner.origin)
+        self.assertEqual(cluster.insist("shop", "POST", f"/sendAndDelete?url={partner.origin}/").json, "sent")
+        self.assertEqual(cluster.insist("shop", "POST", "/fillStore").status, 200)
+        outcome = cluster.insist("shop", "POST", f"/sendAndDelete?url={partner.origin}/").json
+        demand(outcome == "sent", f"no record could be sent: {outcome}")

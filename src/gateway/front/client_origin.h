@@ -8,16 +8,19 @@
 
 namespace tercet::front {
 
+constexpr ByteView kForwardedByTercet = "by=_tercet";
+
+inline bool is_client_origin(const http::Header& header) {
+  return header.is("forwarded") && header.value.find(kForwardedByTercet) != ByteView::npos;
+}
+
 // `host_name` is empty unless the request came by the guest's own. The view may be into `scratch`.
 inline ByteView with_client_origin(ByteView headers, ByteView host_name, bool is_secure,
                                    Bytes& scratch) {
-  static constexpr ByteView kOurs = "by=_tercet";
-  if (host_name.empty() && headers.find(kOurs) == ByteView::npos) [[likely]]
+  if (host_name.empty() && headers.find(kForwardedByTercet) == ByteView::npos) [[likely]]
     return headers;
   scratch.clear();
-  http::append_end_to_end(scratch, headers, [](const http::Header& header) {
-    return header.is("forwarded") && header.value.find(kOurs) != ByteView::npos;
-  });
+  http::append_end_to_end(scratch, headers, is_client_origin);
   if (host_name.empty()) return scratch;
 
   is_secure |= http::find_header(headers, "x-forwarded-proto") == "https";
@@ -25,7 +28,7 @@ inline ByteView with_client_origin(ByteView headers, ByteView host_name, bool is
   const auto origin =
       net::parse_origin(scheme + "://" + Bytes(http::find_header(headers, "host").value_or("")));
   const Bytes line =
-      fmt::format("Forwarded: {};proto={};host=\"{}\"\r\n", kOurs, scheme,
+      fmt::format("Forwarded: {};proto={};host=\"{}\"\r\n", kForwardedByTercet, scheme,
                   origin ? origin->text().substr(scheme.size() + 3) : Bytes(host_name));
   if (scratch.size() + line.size() <= kMaxHeaders) scratch += line;
   return scratch;

@@ -9,6 +9,7 @@
 #include "common/exchange/siblings.h"
 #include "common/model/caller_identity.h"
 #include "common/model/token_mark.h"
+#include "gateway/front/client_origin.h"
 #include "gateway/front/idempotency_key.h"
 #include "gateway/front/outbound_caller.h"
 #include "gateway/front/result_headers.h"
@@ -46,7 +47,7 @@ class SiblingCalls::SiblingCall {
     http::append_header(headers, "Host", callee_ + ".tercet");
     http::append_header(headers, "Tercet-Caller", caller.name);
     http::append_end_to_end(headers, request.headers, [](const http::Header& header) {
-      return header.is("host") || header.is(kCallerHeader);
+      return header.is("host") || header.is(kCallerHeader) || is_client_origin(header);
     });
     Bytes target(net::split_url(request.target).target);
     if (!target.starts_with('/')) target.insert(0, "/");

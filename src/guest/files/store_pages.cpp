@@ -107,18 +107,17 @@ Bytes StorePages::read_chain(Chain chain) {
   return bytes;
 }
 
-bool StorePages::takes_reserved_room(size_t reserved) const {
+bool StorePages::takes_reserved_room() const {
   const NodeTable& nodes = files_.nodes();
-  if (reserved == 0 || pages_taken_ <= 0) return false;
-  return nodes.unused_blocks() + header_.counted_free < reserved + (end_ - pages_in_file_);
+  if (nodes.kept_free() == 0 || pages_taken_ <= 0) return false;
+  return nodes.unused_blocks() + header_.counted_free < nodes.kept_free() + (end_ - pages_in_file_);
 }
 
-Outcome<> StorePages::flush(Timestamp now, size_t pages_to_leave) {
+Outcome<> StorePages::flush(Timestamp now) {
   if (counts_free_pages_ && !changed_.empty()) count_more_free_pages();
   TERCET_TRY(check());
   if (changed_.empty()) return {};
-  if (takes_reserved_room(std::max(files_.nodes().kept_free(), pages_to_leave)))
-    return refuse(kNoSpace);
+  if (takes_reserved_room()) return refuse(kNoSpace);
   const Outcome<NodeId> file =
       file_ ? *file_ : files_.open({kRoot, kFileName}, {.create = true, .write = true}, now);
   TERCET_TRY(file);

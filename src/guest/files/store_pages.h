@@ -78,8 +78,8 @@ class StorePages {
   size_t room() const { return files_.nodes().unused_blocks() + free_pages().value_or(0); }
   int64_t pages_taken() const { return pages_taken_; }
 
-  // The last change to this object, if there is one. If it takes pages, it must leave so many.
-  Outcome<> flush(Timestamp now, size_t pages_to_leave = 0);
+  // The last change to this object, if there is one.
+  Outcome<> flush(Timestamp now);
 
   void set_error(Errno error) { error_ = error_.value_or(error); }
   Outcome<> check() const { return error_ ? refuse(*error_) : Outcome<>(); }
@@ -103,7 +103,7 @@ class StorePages {
   static constexpr size_t kMostCountedAtOnce = 1024;
 
   void count_more_free_pages();
-  bool takes_reserved_room(size_t reserved) const;
+  bool takes_reserved_room() const;
 
   FileSystem& files_;
   const bool counts_free_pages_;

@@ -64,9 +64,12 @@ bool StoreReserve::holds_requests(FileSystem& files) const {
   return lacks_room_for_bookings(files, wanted, results_);
 }
 
-size_t StoreReserve::blocks_to_keep_free(const NodeTable& nodes) const {
-  if (open_calls_.empty() || is_booking_) return 0;
+size_t StoreReserve::blocks(const NodeTable& nodes) const {
   return blocks_for(open_calls_.size()) + margin_of(nodes) / 2;
+}
+
+size_t StoreReserve::blocks_to_keep_free(const NodeTable& nodes) const {
+  return open_calls_.empty() || is_booking_ ? 0 : blocks(nodes);
 }
 
 void StoreReserve::on_call(FileSystem& files, uint64_t call) {

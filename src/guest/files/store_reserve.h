@@ -39,13 +39,14 @@ class StoreReserve {
  public:
   bool allows_call(FileSystem& files) const;
   bool holds_requests(FileSystem& files) const;
+  // What is reserved while any call is open.
+  size_t blocks(const NodeTable& nodes) const;
   // What NodeTable::keep_free() must be given after any change to this object.
   size_t blocks_to_keep_free(const NodeTable& nodes) const;
 
   // Of a call that may write, by a program that can commit.
   void on_call(FileSystem& files, uint64_t call);
   bool awaits(uint64_t call) const;
-  bool awaits_any() const { return !open_calls_.empty(); }
   // Requires: awaits(call).
   void on_result_delivered(uint64_t call);
   void on_result_read(Format format) {

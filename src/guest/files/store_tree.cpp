@@ -168,8 +168,6 @@ void StoreTree::set(ByteView key, std::optional<ByteView> value) {
     stored.append(1, kChained).append(bytes_of(pages_.write_chain(*value)));
   }
   if (!pages_.check()) return;
-  if (value) bytes_added_ += std::ssize(key) + std::ssize(stored);
-  if (old) bytes_added_ -= std::ssize(key) + std::ssize(*old);
   // Counters and balances seldom change their length, and then no other cell has to move.
   if (old && value && old->size() == stored.size()) {
     stored.copy(pages_.change(leaf.page) + (old->data() - leaf.bytes.data()), stored.size());

@@ -37,8 +37,6 @@ class StoreTree {
   PageId leaf_for(ByteView key);
   // With no value, it deletes the key. Both must be within the limits.
   void set(ByteView key, std::optional<ByteView> value);
-  // What set() has added to the leaves, less what it has taken out.
-  int64_t bytes_added() const { return bytes_added_; }
 
  private:
   struct Cell {
@@ -71,7 +69,6 @@ class StoreTree {
   StorePages& pages_;
   PageId& root_;
   const bool merges_nodes_;
-  int64_t bytes_added_ = 0;
 };
 
 }  // namespace tercet::files

@@ -81,7 +81,7 @@ Outcome<Bytes> Transaction::scan(ByteView from, size_t room) {
   return outcome_of(list);
 }
 
-Outcome<> Transaction::commit(Timestamp now, size_t pages_to_leave) {
+Outcome<> Transaction::commit(Timestamp now) {
   // For a few writes, the second descents would cost more than they are likely to save.
   constexpr size_t kFewestPrefetched = 8;
   if (writes_.size() >= kFewestPrefetched && pages_.is_on_disk()) {
@@ -102,7 +102,7 @@ Outcome<> Transaction::commit(Timestamp now, size_t pages_to_leave) {
     TERCET_TRY(pages_.check());
     agenda.apply(write, now, order);
   }
-  return pages_.flush(now, pages_to_leave);
+  return pages_.flush(now);
 }
 
 }  // namespace tercet::files

@@ -41,13 +41,9 @@ class Transaction {
   // The caller names each new webhook.
   std::vector<AgendaWrite>& agenda_writes() { return agenda_writes_; }
   // It may also fail with kNoSpace. After any failure, the store is as it was.
-  Outcome<> commit(Timestamp now, size_t pages_to_leave = 0);
-  // Of the store, by that commit. Either may be below zero.
-  struct Growth {
-    int64_t pages;
-    int64_t bytes;  // Within the leaves that hold the tenant's keys.
-  };
-  Growth growth() const { return {pages_.pages_taken(), tree_.bytes_added()}; }
+  Outcome<> commit(Timestamp now);
+  // By that commit, less those that it freed.
+  int64_t pages_taken() const { return pages_.pages_taken(); }
 
  private:
   Outcome<Bytes> outcome_of(std::optional<ByteView> found) const;

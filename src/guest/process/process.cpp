@@ -155,7 +155,9 @@ bool Process::run(VirtualTime horizon, uint64_t limit) {
 
 bool Process::can_take_result(uint64_t call, size_t size) const {
   if (context_.manages_last_room() && context_.reserve.awaits(call) &&
-      !context_.marks.last_room.has_room_for_result(*context_.files, size, deadline_as_uptime()))
+      !context_.marks.last_room.has_room_for_result(
+          *context_.files, size, context_.reserve.blocks(context_.files->nodes()),
+          deadline_as_uptime()))
     return false;
   return !context_.server || context_.server->sockets.has_room_for_result(
                                  size, most_events(), max_body(context_.format));
@@ -177,11 +179,10 @@ void Process::tell_reserve_of(const GuestEvent& event) {
   reserve.on_other_work();
   // A request may have the number of a call.
   const auto input = reserve.awaits(event.id) ? decode<Input>(event.input.view()) : std::nullopt;
-  if (const auto* result = input ? std::get_if<CallResult>(&*input) : nullptr) {
+  if (input && std::holds_alternative<CallResult>(*input)) {
     reserve.on_result_delivered(event.id);
     if (context_.manages_last_room())
-      context_.marks.last_room.on_result(event.id, result->response.status, event.input.size(),
-                                         uptime());
+      context_.marks.last_room.on_result(event.input.size(), uptime());
   }
   context_.apply_reserve();
 }

@@ -90,12 +90,11 @@ files::Outcome<> commit(ProcessContext& context, files::Transaction& transaction
   files::LastRoom& last_room = context.marks.last_room;
   const bool is_booking = context.reserve.is_booking();
   const bool is_managed = context.manages_last_room() && size > 0;
-  files::NodeTable& nodes = context.files->nodes();
-  if (is_managed && last_room.expects_booking(context.uptime())) nodes.keep_free(0);
-  const files::Outcome<> outcome = transaction.commit(
-      context.calendar_time(), is_managed ? last_room.pages_to_leave(nodes, is_booking) : 0);
+  if (is_managed && last_room.expects_booking(context.uptime()))
+    context.files->nodes().keep_free(0);
+  const files::Outcome<> outcome = transaction.commit(context.calendar_time());
   if (outcome) context.reserve.on_commit(size);
-  if (outcome && is_managed) last_room.on_commit(transaction.growth(), is_booking);
+  if (outcome && is_managed) last_room.on_commit(transaction.pages_taken(), is_booking);
   context.apply_reserve();
   return outcome;
 }

@@ -130,12 +130,6 @@ Value refuse_for_full_store(ProcessContext& context) {
   return as_i64(MessageVerdict::kNoRoom);
 }
 
-bool has_room_for_call(ProcessContext& context, ByteView url) {
-  return context.reserve.allows_call(*context.files) ||
-         (context.manages_last_room() && !context.reserve.awaits_any() &&
-          context.marks.last_room.allows_call(*context.files, origin_of(url)));
-}
-
 Value call(ProcessContext& context, Arguments arguments) {
   if (context.marks.transaction.is_open()) return as_i64(MessageVerdict::kInTransaction);
   const auto text = [&](size_t first) {
@@ -148,7 +142,7 @@ Value call(ProcessContext& context, Arguments arguments) {
     return 0;
   const bool reserves = context.keeps_reserve() && files::needs_reserve(call.request.method);
   if (result == as_i64(MessageVerdict::kAccepted) && reserves &&
-      !has_room_for_call(context, call.request.target)) {
+      !context.reserve.allows_call(*context.files)) {
     result = refuse_for_full_store(context);
   }
   if (result == as_i64(MessageVerdict::kAccepted)) {
@@ -156,8 +150,6 @@ Value call(ProcessContext& context, Arguments arguments) {
   }
   if (reserves && static_cast<int64_t>(result) > 0) {
     context.reserve.on_call(*context.files, result);
-    if (context.manages_last_room())
-      context.marks.last_room.on_call(result, origin_of(call.request.target));
     context.apply_reserve();
   }
   charge_for_checking(context, call.request.target.size() + call.request.headers.size());

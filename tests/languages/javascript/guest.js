@@ -59,10 +59,14 @@ const paths = {
     return new Response();
   },
 
-  async chargeAndBook(_, query) {
-    await fetch(query.get("url"), { method: "POST" });
-    transact((tx) => tx.put("receipt", new Uint8Array(20_000)));
-    return Response.json("booked");
+  async sendAndDelete(_, query) {
+    try {
+      await fetch(query.get("url"), { method: "POST" });
+    } catch (error) {
+      return Response.json(error.message);
+    }
+    transact((tx) => tx.delete("0"));
+    return Response.json("sent");
   },
 
   binaryKeys: () =>

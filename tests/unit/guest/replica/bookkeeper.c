@@ -1,7 +1,7 @@
 // POST /pay charges a card by a call, and then books it with the bank's answer. GET /pay makes a
 // call that only reads. /batch charges until a call is refused. /note stores a record with no call,
 // and /purge deletes up to 1,000. From /hoard on, a timer stores all that it can, and from /spool
-// on it writes all that it can to a file. The bank's answer "taken" deletes the last record, and
+// on it writes all that it can to a file. A bank's answer "taken..." deletes the last record, and
 // "bulky" is booked with 60 kB. With $SLEEP it books only once no event has come for 10 ms.
 #include <fcntl.h>
 #include <unistd.h>
@@ -65,7 +65,7 @@ int main(void) {
       asleep[sleepers].request = asker[event.id % kMostCalls];
       asleep[sleepers++].size = event.body.size;
     } else if (event.kind == TERCET_CALL_RESULT) {
-      const int status = tercet_equals(event.body, "taken")
+      const int status = strncmp(event.body.data, "taken", 5) == 0
                              ? purge(1)
                              : book(tercet_equals(event.body, "bulky") ? 60000 : event.body.size);
       if (status != 200) write(STDOUT_FILENO, "unbooked\n", 9);

@@ -1,4 +1,4 @@
-// A store with no room left loses no booking, and stops no work that would empty it.
+// A store with no room left loses no booking, and stops no timer or webhook that would empty it.
 #include <set>
 
 #include "common/base/codec.h"
@@ -97,25 +97,23 @@ TEST_F(OutgrownReserveOfSleepers, LetsInNoMoreResultsThanCanBeBooked) {
   expect_all_booked();
 }
 
-TEST(LastRoom, LetsOutOneCallAtATimeWhoseBookingDeletes) {
-  Driver sender("bookkeeper", spec_with_quota(2));
-  while (sender.ask({"/note"}).status == 200) continue;
-  for (uint64_t call = 1; call <= 1000; ++call) {
-    const InputId request = sender.send({"/pay"});
-    sender.deliver(CallResult{call, {200, "", "taken"}});
-    sender.run_for(10ms);
-    ASSERT_EQ(sender.reply_to(request).value().status, 200);
-  }
-}
-
-TEST(LastRoom, IsNotSpentOnAProgramWhoseBookingsOnlyAdd) {
+TEST(LastRoom, LetsNoCallLeaveAFullStore) {
   Driver shop("bookkeeper", spec_with_quota(2));
   while (shop.ask({"/note"}).status == 200) continue;
   shop.ask({"/batch"});
-  EXPECT_EQ(shop.outputs_of(OutputKind::kCall).size(), 1);
-  shop.deliver(CallResult{1, {200, "", Bytes(3000, 'r')}});
-  EXPECT_EQ(shop.ask({"/pay"}).status, 503);
-  EXPECT_THAT(shop.log(), Not(testing::HasSubstr("unbooked")));
+  EXPECT_EQ(shop.outputs_of(OutputKind::kCall).size(), 0);
+}
+
+TEST(LastRoom, AResultThatHasAllOfItsReserveDoesNotWait) {
+  Driver shop("bookkeeper", spec_with_quota(2));
+  shop.ask({"/note"});
+  const InputId payment = shop.send({"/pay"});
+  shop.send({"/hoard"});
+  shop.run_for(500ms);
+  shop.deliver(CallResult{1, {200, "", "taken" + Bytes(150'000, 'r')}});
+  shop.run_for(100ms);
+  ASSERT_TRUE(shop.reply_to(payment));
+  EXPECT_EQ(shop.reply_to(payment).value().status, 200);
 }
 
 TEST(NoRoom, TimersThatFailBackOffAndLetALaterOnePurge) {
