@@ -4,7 +4,7 @@
 //   /set "NAME MS ..."  sets those timers, in one transaction
 //   /holds              fills the store with timers for 3 s ahead, and sets "purge" for 20 s
 //   /hooks SPARE_PAGES  fills it with webhooks for http://dead/, and one in 50 for http://back/
-//   /cram               lets a file take the rest of the quota
+//   /cram [BLOCKS]      lets a file take so many, or the rest of the quota
 //   /handled, /failed   count the timers' commits
 #include <fcntl.h>
 #include <time.h>
@@ -43,10 +43,10 @@ static int fill(bool with_webhooks, long spare_pages) {
   }
 }
 
-static int cram(void) {
+static int cram(long most) {
   const int file = open("/data/rest", O_WRONLY | O_CREAT | O_APPEND, 0600);
   int blocks = 0;
-  while (write(file, kZeros, 4096) > 0) ++blocks;
+  while (write(file, kZeros, 4096) > 0 && ++blocks != most) continue;
   close(file);
   return blocks;
 }
@@ -65,7 +65,7 @@ static int serve(const tercet_event* request) {
   const tercet_text target = request->target;
   if (tercet_equals(target, "/handled")) return handled;
   if (tercet_equals(target, "/failed")) return failed;
-  if (tercet_equals(target, "/cram")) return cram();
+  if (tercet_equals(target, "/cram")) return cram(strtol(request->body.data, NULL, 10));
   if (!tercet_equals(target, "/set"))
     return fill(tercet_equals(target, "/hooks"), strtol(request->body.data, NULL, 10));
   set_timers((char*)request->body.data);

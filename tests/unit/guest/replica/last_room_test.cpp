@@ -118,6 +118,8 @@ TEST(LastRoom, AResultThatHasAllOfItsReserveDoesNotWait) {
 
 TEST(NoRoom, TimersThatFailBackOffAndLetALaterOnePurge) {
   Driver shop("crammer", spec_with_quota(1));
+  // At some fills the first timers free a page, and the rest then succeed. At this one they do not.
+  shop.ask({"/cram", "11"});
   const int64_t holds = shop.ask({"/holds"}).number();
   shop.ask({"/cram"});
   shop.run_for(4s);
@@ -128,6 +130,14 @@ TEST(NoRoom, TimersThatFailBackOffAndLetALaterOnePurge) {
               testing::AllOf(testing::Gt(holds), testing::Le(5 * holds)));
   shop.run_for(30s);
   EXPECT_EQ(shop.ask({"/handled"}).number(), holds + 1);
+}
+
+TEST(NoRoom, TimersThatFreeAPageLetTheRestSucceed) {
+  Driver shop("crammer", spec_with_quota(1));
+  const int64_t holds = shop.ask({"/holds"}).number();
+  shop.ask({"/cram"});
+  shop.run_for(18s);
+  EXPECT_EQ(shop.ask({"/handled"}).number(), holds);
 }
 
 // Whether the outbox needs a page before it frees one depends on how many webhooks it has.
