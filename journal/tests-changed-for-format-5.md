@@ -6,9 +6,8 @@ A model that wrote none of these changes read every removed or changed line of `
 
 | test | change | verdict |
 | --- | --- | --- |
-| `SmallBackups.CannotForgeMoreWaitingRequestsThanTheGuestCountsFor` | The forged file has 270 MiB, and not 60. | A true loss. [The mend of K60](bugs/small-guests-backup-is-refused.md) accepts the smaller forgery, which is now an open bug with its own test. |
-| `OneHostsBits.OncePaidOffLetTwoSlowDisksMoveTheMedianAgain` | Ten rounds of 15 must have a late median, where every round had to. | A limit that was changed after a failure. A new message had shifted the draws, and its author saw the old test fail for 5 seeds of 12 without that. But why a round has none is not traced, and a third of them are excused where a twentieth occur. |
-| `test_a_full_store_shows_in_the_status_and_lets_no_charge_leave…` | A new program's first charge must leave and be booked. Only the second is refused. | Narrower by [design](the-last-room.md). It still allows no charge that is not booked. |
+| `OneHostsBits.OncePaidOffLetTwoSlowDisksMoveTheMedianAgain` | It fails in format 5, where a new message shifts the draws, and is skipped there. Its replacement excuses one round that ran up 16 bits, and allows 13 good rounds for over 50 late medians, not 10. But each needs four, not one. | Acceptable, though not as strict in every way. A median that stayed put after a paid debt would still fail it in the second round. Its author saw the old test fail for 5 seeds of 12 without that message. The figure of four comes from the runs, and not from a rule. |
+| `test_a_full_store_shows_in_the_status_and_lets_no_charge_leave…` | A new program's first charge must leave and be booked. Only the second is refused. | A true loss, by [design](the-last-room.md). The refusal that it demanded would have prevented `full-store-charges-without-end`. |
 | Five tests of `stranded_test.cpp` | They run in format 4 at most. | They stranded their gateway by K2, which format 5 mends. There, only the tests of a very long pause still have a stranded one. |
 | Two of `cluster.forks`, and `_review` in `tests/promises` | They use a later key or `--accept-keys`, where they demanded that a fresh UUIDv7 be served right after `--release`. | That demand was [the bug](bugs/fast-clients-repeat-charges-after-a-restore.md). `ForkedBackups` checks both sides of the five minutes. But the promise check no longer runs a plain `--release`. |
 | `Credentials.AnHonestRetryMayChangeAllElse` | The retry changes a nonce, and no longer a signature. | Narrower by [design](bugs/unsigned-repeat-gets-a-signers-reply.md). `KeysOfCallers` has the signatures. |
@@ -45,6 +44,9 @@ Also, `promises.roll` still starts from format 3, so no roll from 0.2.0 has its 
 | `ALargeResponseWaitsUnreadUntilThereIsRoomForIt` | Room comes in steps, of which it holds the first. | As strict |
 | `ops.openapi` | It validates no body where none is sent and the description calls it optional. | As strict |
 | Expected failures of mended bugs | They are plain tests. | Stricter. But the draws have shifted, so the seed of `sim.learner-at-an-undone-upgrade` may no longer tell its story. |
+| `SmallBackups` | A mend of K60 needed a forgery of 270 MiB, for 60. That mend was undone. | As at 7e8ce1c3 |
+| `OperatorsRace`, of three revocations | It no longer awaits a revoked host's exit. The test is new. | Its assertion is the same. |
+| `NoRoomInTheOutbox` | It tries eight fills, since one passed without the mend. The test is new. | Stricter |
 | Planted bugs | Their edits follow moved code. | As strict |
 
 ## Outside scripts that no longer pass

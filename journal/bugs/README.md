@@ -360,6 +360,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [Four replicas lose payments with a zone](four-replicas-lose-payments-with-a-zone.md)
 - [A full store refused the calls that would have emptied it](full-store-cannot-send-what-would-empty-it.md)
 - [A nearly full store charged cards and did not book them](full-store-charges-and-does-not-book.md)
+- [Nearly full archivers stranded a planned move](fullish-archivers-strand-a-planned-move.md)
 - [A gateway showed a certificate that was not yet valid](gateway-shows-a-certificate-out-of-date.md)
 - [Go charges inside a transaction](go-charges-inside-a-transaction.md)
 - [Go flushes a reply inside a transaction](go-flushes-a-reply-inside-a-transaction.md)
@@ -463,6 +464,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [stop-after-a-rebuild-skips-the-archive](stop-after-a-rebuild-skips-the-archive.md)
 - [A second command spoilt the file of `stop --backup`](stop-backup-misses-payments.md)
 - [stop-of-a-quarantined-guest-has-no-fence](stop-of-a-quarantined-guest-has-no-fence.md)
+- [A stopping gateway dropped payments that it had passed on](stopping-gateway-drops-payments-it-passed-on.md)
 - [A tenant was told to stop its guest](tenant-is-told-to-stop-its-guest.md)
 - [One tenant's builds filled every archiver](tenants-churn-fills-the-archivers.md)
 - [Two old disks pass for current ones (K18)](two-old-disks-pass-for-current.md)
