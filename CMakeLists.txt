@@ -1,6 +1,6 @@
 cmake_minimum_required(VERSION 3.25)
 # The one version: of the programs, the package and, through `make rewrite-expected`, the Rust crate.
-project(tercet VERSION 0.2.0 LANGUAGES C CXX)
+project(tercet VERSION 0.3.0 LANGUAGES C CXX)
 
 option(BUILD_TESTING "Add the tests and benchmarks (needs tests/packages.txt)" ON)
 option(TERCET_WERROR "Make warnings errors. Turn it off if a newer compiler finds more" ON)

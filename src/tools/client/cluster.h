@@ -104,7 +104,14 @@ class Cluster {
                            std::optional<Duration> timeout) const;
   static Bytes print_body(api::NoBody) { return {}; }
   static Bytes print_body(const Bytes& body) { return body; }
-  static Bytes print_body(const auto& body) { return json::print(body); }
+  template <class Body>
+  static Bytes print_body(const Body& body) {
+    Bytes printed = json::print(body);
+    if constexpr (requires { Body::kIsOptional; }) {
+      if (printed == json::print(Body{})) printed.clear();
+    }
+    return printed;
+  }
 
   ClusterFile file_;
   Messenger messenger_;
