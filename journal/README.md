@@ -81,7 +81,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [The payments parser](payments-parser.md): a guest pays by the instruction, so it reads eight bytes at a time.
 - [Marked transactions](marked-transactions.md): the host guards what Go's SDK could not.
 - [Work that an upgrade cannot see](work-that-an-upgrade-cannot-see.md): work that will end looks just like a job that never will.
-- [The last room](the-last-room.md): how a full store books its charges, and still empties itself.
+- [The last room](the-last-room.md): how a full store books its charges, and why it makes no calls.
 
 ## The archive
 

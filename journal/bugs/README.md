@@ -358,8 +358,11 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A damaged journal passed for a shorter one](flipped-bit-in-the-archive-charges-twice.md)
 - [A forced recovery dropped inputs that the gateway had (K2, K3)](forced-recovery-drops-inputs-that-a-gateway-has.md)
 - [Four replicas lose payments with a zone](four-replicas-lose-payments-with-a-zone.md)
-- [A full store refused the calls that would have emptied it](full-store-cannot-send-what-would-empty-it.md)
+- [A full store refused the calls that would have emptied it](full-store-cannot-send-what-would-empty-it.md): still open.
 - [A nearly full store charged cards and did not book them](full-store-charges-and-does-not-book.md)
+- [A full store went on charging cards that it could not book](full-store-charges-without-end.md)
+- [A result waited for more room than was kept for it](result-waits-for-room-it-does-not-need.md)
+- [A sibling saw its caller's host name in its URL](sibling-gets-its-callers-url.md)
 - [Nearly full archivers stranded a planned move](fullish-archivers-strand-a-planned-move.md)
 - [A gateway showed a certificate that was not yet valid](gateway-shows-a-certificate-out-of-date.md)
 - [Go charges inside a transaction](go-charges-inside-a-transaction.md)
