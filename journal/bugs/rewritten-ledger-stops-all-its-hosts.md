@@ -10,7 +10,9 @@ Found by: a model's outside check of the store and large ledgers.
 
 **Mend.** `ColdBudget`. At 1.19 times the quota a replica asks for a snapshot, keeps no old version for other seats, and collects as soon as one is stored. Nearer to the limit its guest waits for those.
 
-**Test.** `test_a_rewritten_ledger_stays_within_one_and_a_half_times_its_quota` and `ColdBudgetTest.*`
+At first the file still reached 1,476 to 1,619 MiB in six runs at once. Versions that had been kept for other seats before the file was tight stayed for their 3 s, so collections freed nothing, and none followed when such a version went. Now they go at once, and any version that goes has a tight file collected.
+
+**Test.** `test_a_rewritten_ledger_stays_within_one_and_a_half_times_its_quota`, `ColdBudgetTest.*` and `ColdShelfTest.*`
 
 **Cost.** Such a job has more snapshots, and may wait for them. Asking for one needs format 5.
 

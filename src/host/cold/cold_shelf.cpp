@@ -1,5 +1,7 @@
 #include "host/cold/cold_shelf.h"
 
+#include <algorithm>
+
 #include "host/storage/file_name.h"
 #include "host/storage/snapshot_file.h"
 
@@ -11,8 +13,24 @@ void ColdShelf::keep_until(const cold::SharedVersion& version, RealTime until) {
   kept.until = std::max(kept.until, until);
 }
 
+void ColdShelf::keep_for_other_seats(const cold::SharedVersion& version, RealTime now) {
+  constexpr Duration kKeptForOtherSeats = 3s;
+  if (version) kept_for_seats_.push_back({version, now + kKeptForOtherSeats});
+  drop_expired(now);
+}
+
 void ColdShelf::drop_expired(RealTime now) {
+  const bool is_tight = budget.is_tight(file->usage());
+  std::erase_if(kept_for_seats_, [&](const Kept& kept) { return is_tight || kept.until <= now; });
   std::erase_if(kept_, [&](const auto& item) { return item.second.until <= now; });
+}
+
+void ColdShelf::make_room(RealTime now) {
+  drop_expired(now);
+  if (std::ranges::any_of(seen_, [](const auto& version) { return version.expired(); }))
+    file->make_collection_due();
+  const std::vector<cold::SharedVersion> versions = file->versions();
+  seen_.assign(versions.begin(), versions.end());
 }
 
 Result<std::unique_ptr<File>> open_file_of_pages(Disk& disk, GuestId guest) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "common/base/ids.h"
 #include "common/base/time.h"
@@ -16,7 +17,13 @@ struct ColdShelf {
 
   // Another node may yet ask for its pages. `version` may be null.
   void keep_until(const cold::SharedVersion& version, RealTime until);
+  // A seat that is a snapshot or two behind may need the old ones, to mend its own.
+  void keep_for_other_seats(const cold::SharedVersion& version, RealTime now);
+  // What is kept only for other seats expires as soon as the file is tight.
   void drop_expired(RealTime now);
+  // For a tight file. A collection is made due if any version has gone since the last call: the
+  // scrubber, for one, may have held it during the collection that should have freed it.
+  void make_room(RealTime now);
 
   // What has most in common with a version that is to be fetched.
   cold::SharedVersion base_for_fetch() const {
@@ -35,6 +42,8 @@ struct ColdShelf {
   };
 
   std::map<cold::PageRef, Kept> kept_;
+  std::vector<Kept> kept_for_seats_;
+  std::vector<std::weak_ptr<const cold::TreeVersion>> seen_;  // By make_room().
 };
 
 // Blocks. A new file's name is made durable.

@@ -156,6 +156,7 @@ bool HostedReplica::make_cold_room(RealTime now) {
   const Index stored = snapshots_->checkpoint().index;
   if (const auto usage = shelf.file->usage();
       shelf.budget.is_tight(usage) && !usage.is_collecting) {
+    shelf.make_room(now);
     if (std::exchange(collected_at_, stored) != stored) shelf.file->make_collection_due();
     if (shelf.file->begin_collection_if_due()) {
       context_.loop.offload(Lane::kBulk, std::bind_front(&cold::PageFile::collect, shelf.file),

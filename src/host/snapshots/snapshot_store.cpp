@@ -210,13 +210,10 @@ void SnapshotStore::start_next() {
   });
 }
 
-// A seat that is a snapshot or two behind may need the old ones, to mend its own.
 void SnapshotStore::note_cold_pages() {
-  constexpr Duration kKeptForOtherSeats = 3s;
   cold::SharedVersion stored = reader_ ? reader_->cold() : nullptr;
   if (stored == cold_.stored) return;
-  if (!cold_.budget.is_tight(cold_.file->usage()))
-    cold_.keep_until(cold_.stored, loop_.now() + kKeptForOtherSeats);
+  cold_.keep_for_other_seats(cold_.stored, loop_.now());
   cold_.stored = std::move(stored);
   cold_.fetched.reset();
 }
