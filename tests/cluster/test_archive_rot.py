@@ -4,6 +4,7 @@ import contextlib
 import os
 import pathlib
 import re
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import wait_until
 from ledgers import LARGE, PAYMENTS, LargeLedgerTest
@@ -99,8 +100,11 @@ class BrokenFetches(LargeLedgerTest, SiteTest):
         links = {}
         wait_until("it has the snapshot, and asks for pages",
                    lambda: links.update(self.links_to_hosts()) or len(links) >= 2)
-        self.launch([*links.values()][-1])
-        wait_until("it asks for both again", lambda: links.update(self.links_to_hosts()) or len(links) >= 4)
+        # It turns to another host at once, and may be done before this one is up.
+        with ThreadPoolExecutor() as pool:
+            restart = pool.submit(self.launch, [*links.values()][-1])
+            wait_until("it asks for both again", lambda: links.update(self.links_to_hosts()) or len(links) >= 4)
+            restart.result()
         wait_until("it has them", lambda: not self.links_to_hosts())
         self.await_archived()
         self.lose_site()
