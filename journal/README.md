@@ -82,6 +82,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [Marked transactions](marked-transactions.md): the host guards what Go's SDK could not.
 - [Work that an upgrade cannot see](work-that-an-upgrade-cannot-see.md): work that will end looks just like a job that never will.
 - [The last room](the-last-room.md): how a full store books its charges, and why it makes no calls.
+- [Mends that are designed and not built](mends-not-yet-built.md)
 
 ## The archive
 

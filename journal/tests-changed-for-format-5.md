@@ -48,6 +48,7 @@ Also, `promises.roll` still starts from format 3, so no roll from 0.2.0 has its 
 | `SmallBackups` | A mend of K60 needed a forgery of 270 MiB, for 60. That mend was undone. | As at 7e8ce1c3 |
 | `OperatorsRace`, of three revocations | It no longer awaits a revoked host's exit. The test is new. | Its assertion is the same. |
 | `NoRoomInTheOutbox` | It tries eight fills, since one passed without the mend. The test is new. | Stricter |
+| `BrokenFetches`, of a host that restarts | It goes on watching connections during the restart. The test is new. | Another model read this one: its assertions are the same. |
 | Planted bugs | Their edits follow moved code. | As strict |
 
 ## Outside scripts that no longer pass
