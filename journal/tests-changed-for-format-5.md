@@ -7,7 +7,7 @@ A model that wrote none of these changes read every removed or changed line of `
 | test | change | verdict |
 | --- | --- | --- |
 | `OneHostsBits.OncePaidOffLetTwoSlowDisksMoveTheMedianAgain` | It fails in format 5, where a new message shifts the draws, and is skipped there. Its replacement excuses one round that ran up 16 bits, and allows 13 good rounds for over 50 late medians, not 10. But each needs four, not one. | Acceptable, though not as strict in every way. A median that stayed put after a paid debt would still fail it in the second round. Its author saw the old test fail for 5 seeds of 12 without that message. The figure of four comes from the runs, and not from a rule. |
-| `NoRoom.TimersThatFailBackOffAndLetALaterOnePurge` | A file first takes 11 blocks, since commits [no longer leave 12](bugs/full-store-charges-without-end.md). Its checks are the same. | Changed after this reading. Its author tried 20 fills: at 9 the timers all succeed, so that there is no back-off to see. The test that follows it has that case. |
+| `NoRoom.TimersThatFailBackOffAndLetALaterOnePurge` | A file first takes 11 blocks, since commits [no longer leave 12](bugs/full-store-charges-without-end.md). Its checks are the same. | Another model read this one, and accepts it: the test is new, and the fill only sets its scene. Its author tried 20 fills: at 9 the timers all succeed, so that there is no back-off to see. The test that follows it has that case. |
 | `test_local_time_follows_tz` | An unknown zone must give UTC and a line in the log, where it had to stop the start. | Changed after this reading, [by design](bugs/go-ignores-its-time-zone.md). |
 | Five tests of `stranded_test.cpp` | They run in format 4 at most. | They stranded their gateway by K2, which format 5 mends. There, only the tests of a very long pause still have a stranded one. |
 | Two of `cluster.forks`, and `_review` in `tests/promises` | They use a later key or `--accept-keys`, where they demanded that a fresh UUIDv7 be served right after `--release`. | That demand was [the bug](bugs/fast-clients-repeat-charges-after-a-restore.md). `ForkedBackups` checks both sides of the five minutes. But the promise check no longer runs a plain `--release`. |

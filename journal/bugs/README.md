@@ -492,3 +492,4 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [An archiver's wrong calendar deleted stopped guests](wrong-calendar-empties-an-archiver.md)
 - [A wrong calendar ended a fork's 423](wrong-calendar-ends-a-forks-423.md)
 - [Zones outage puts a quorum in one zone](zones-outage-puts-a-quorum-in-one-zone.md)
+- [An archiver took its own copy in S3 for another's](late-put-stops-the-s3-copy.md)

@@ -5,10 +5,11 @@ import json
 import os
 import pathlib
 import re
+import socket
 import subprocess
 import tempfile
 
-from harness import BUILD, free_port, wait_until
+from harness import BUILD, wait_until
 
 ACCESS_KEY, SECRET_KEY = "archiver", "a/secret+with:signs"
 
@@ -20,7 +21,8 @@ class Store:
         identity = {"name": "archiver", "credentials": [{"accessKey": ACCESS_KEY, "secretKey": SECRET_KEY}],
                     "actions": ["Admin", "Read", "Write", "List"]}
         (folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
-        ports = {f"{server}.port{kind}": free_port()
+        self.reserved = []
+        ports = {f"{server}.port{kind}": self.reserve_port()
                  for server in ("master", "volume", "filer", "s3") for kind in ("", ".grpc")}
         self.bucket = f"http://127.0.0.1:{ports['s3.port']}/archive"
         self.process = subprocess.Popen(
@@ -30,6 +32,14 @@ class Store:
              "-master.volumeSizeLimitMB=64", "-volume.minFreeSpace=0",
              *(f"-{name}={port}" for name, port in ports.items())],
             stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, cwd=folder)
+
+    def reserve_port(self):
+        """It stays bound, so that no other socket is given it while the store starts."""
+        holder = socket.socket()
+        self.reserved.append(holder)
+        holder.bind(("127.0.0.1", 0))
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        return holder.getsockname()[1]
 
     def curl(self, path, *options, body=None):
         return subprocess.run(["curl", "--silent", "--fail", "--aws-sigv4", "aws:amz:us-east-1:s3", "--user",
@@ -49,6 +59,8 @@ class Store:
     def close(self):
         self.process.kill()
         self.process.wait()
+        for holder in self.reserved:
+            holder.close()
 
 
 def start_store(test):

@@ -22,8 +22,8 @@ struct FilePiece {
   std::string object() const { return fmt::format("{}.{}", file, number); }
 };
 
-// The hashes of the catalogs that this folder has put into S3 or found there: the last, and the one
-// that was about to follow it.
+// The hashes of the catalogs that this folder has put into S3 or found there: the latest ones,
+// since a request that was given up may still take effect after later ones.
 constexpr const char* kOwnCatalogs = "s3-catalogs";
 
 std::string own_catalog_line(ByteView sealed) {
@@ -206,8 +206,11 @@ Result<> S3Copy::copy_if_changed(const std::stop_token& stop) {
   }
 
   const Bytes next = pages->incomplete.empty() ? *sealed : own->seal(options_.key);
-  TERCET_TRY(
-      write_private_file(options_.folder / kOwnCatalogs, line_of_former_ + own_catalog_line(next)));
+  constexpr size_t kMostRecorded = 64 << 10;
+  const std::filesystem::path record = options_.folder / kOwnCatalogs;
+  const std::string lines =
+      own_catalog_line(next) + line_of_former_ + read_file(record).value_or("");
+  TERCET_TRY(write_private_file(record, lines.substr(0, kMostRecorded)));
   TERCET_TRY(s3.put(CatalogFile::kName, next));
   named.merge(own->catalog.files());
   for (const std::string& object : *objects) {
