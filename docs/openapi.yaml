@@ -1060,6 +1060,7 @@ components:
         retention_hours: {type: integer, default: 0, description: "How far back a restore from the archive can go."}
         continues: {type: boolean, default: false, description: "For a restore: no call needs review."}
         former_tenant: {type: string, description: "For a restore by the operator that names no tenant."}
+        doubt_left_s: {type: [number, "null"], description: "For a restore that continues a fork: how long it still doubts unknown keys."}
         former_name: {type: string, description: "Of the guest that was backed up. What was withdrawn from it stays withdrawn."}
         caller_token_hash: {type: string, description: "For a restore that gives no token. SHA-256, in hex."}
         public_only: {type: array, items: {type: string}, description: "For a restore: the allowed origins that lead only to public addresses."}
@@ -1168,6 +1169,7 @@ components:
         slowed: {type: boolean, description: "Its work has taken longer than its clock says, so its speed is cut for now."}
         awaits_review: {type: boolean, description: "It takes no request, and its calls are held."}
         secrets: {type: array, items: {$ref: "#/components/schemas/Secret"}}
+        restored_from: {type: string, description: "In the answer to a restore from the archive: which guest and which moment it brought back."}
         left_out: {type: array, items: {type: string}, description: "In the answer to a restore, the settings that it left out as withdrawn since."}
         instance: {type: string, description: Tells it from other guests that have had its name.}
 
@@ -1190,6 +1192,7 @@ components:
         slowed: {type: boolean, description: "Its work has taken longer than its clock says, so its speed is cut for now."}
         awaits_review: {type: boolean, description: "It takes no request, and its calls are held."}
         secrets: {type: array, items: {$ref: "#/components/schemas/Secret"}}
+        restored_from: {type: string, description: "In the answer to a restore from the archive: which guest and which moment it brought back."}
         left_out: {type: array, items: {type: string}, description: "In the answer to a restore, the settings that it left out as withdrawn since."}
         instance: {type: string, description: Tells it from other guests that have had its name.}
         id: {type: integer}
@@ -1503,6 +1506,8 @@ components:
       type: object
       properties:
         awaits_review: {type: boolean}
+        may_be_amid_a_job: {type: boolean, description: "A fork has made calls, and has a timer or a sleep pending. Do not release it unless no later call can be a repeat."}
+        doubt_left_s: {type: [number, "null"], description: "For a restore that continues this guest."}
         has_open_work: {type: boolean, description: "The guest is still at work, or a call that is not held has no result."}
         held: {type: integer}
         hold: {type: string, enum: [none, draining, stopping, review]}

@@ -13,3 +13,5 @@ Only the last option was built. The others were reasoned, and nothing was timed.
 | Mark the file after the stop, and record its state's hash with the deletion | Chosen. The record settles a lost answer, and names the one successor. |
 
 A first guess was to clear the holder with every change of the spec. But the backup's own snapshot lets the leader drop retired modules, which would have refused a stop soon after any upgrade.
+
+A note beside the file was added later, for other clusters. It leaves the backup as it is, and misses only copies.

@@ -8,7 +8,7 @@ Found by: a model's outside check of the limits that the documents admit.
 
 **Cause.** Nothing recorded that a file had been used.
 
-**Mend.** `FinalBackups` names its one successor, in the transaction that lists that. The archive counts as another way to the same state. Another cluster cannot know.
+**Mend.** `FinalBackups` names its one successor, in the transaction that lists that. The archive counts as another way to the same state. A fork uses the file up too. Another cluster cannot know, so the command leaves `FILE.used` beside the file. A copy without that note is still taken there.
 
 **Test.** `test_moves.py`
 

@@ -8,8 +8,8 @@ Found by: a model's outside check of earlier checks' leads.
 
 **Cause.** The call's age went by the replaying archiver's calendar.
 
-**Mend.** The leader's pulse carries the agreed calendar, and the archiver takes the later of the two. The age is still judged at the replay, and not when the hosts start.
+**Mend.** The leader's pulse carries the agreed calendar, and the archiver takes the later of the two. The gateway ends such a call as unknown if the guest starts over ten minutes after it was listed. The replay allows 45, so that the whole stays within the hour.
 
-**Test.** `test_a_slow_archiver_has_no_old_call_sent_again`
+**Test.** `test_a_slow_archiver_has_no_old_call_sent_again`, `test_a_continuation_that_starts_late_sends_no_old_call_again`
 
-**Cost.** Some bytes in each pulse.
+**Cost.** Some bytes in each pulse. Some calls that are under an hour old end as unknown.

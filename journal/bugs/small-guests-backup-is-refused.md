@@ -8,8 +8,10 @@ Found by: the project's own test of an open bug.
 
 **Cause.** A pause can park 96 MiB for any guest.
 
-**It is open.** Room for 256 MiB in every guest mended it, and was undone. A forged file could then have each host hold up to 1.8 GiB that placement did not count, which harms other tenants. This bug only needs a larger `--memory-mib`.
+**A first mend** gave every guest room for 256 MiB, and was undone. A forged file could then have each host hold up to 1.8 GiB that placement did not count.
 
-**To try next.** Have admission weigh the file's waiting inputs, and add seven times their excess to what the replica counts for.
+**Mend.** Admission weighs the file's waiting inputs, and adds what the replica lacks for seven copies to `program_size`. Placement and quotas count that, and hosts of earlier releases read it. A field of its own would have needed format 5.
 
-**Test.** `SmallBackups.OpenBugHoldAllThatAPauseCanPark`, which is expected to fail.
+**Test.** `SmallBackups.HoldAllThatAPauseCanParkAndAreCountedForIt`
+
+**Cost.** Such a guest counts for more until it is given another module, or is moved.

@@ -82,7 +82,24 @@ class Moves(TillTest):
         [winner] = [name for name, restore in both.items() if restore.wait() == 0]
         self.cluster.run("stop", winner, "--yes")
         self.cluster.kill(self.cluster.leader())
+        self.file = self.file.rename(self.file.with_name("away from its note"))
         self.assertRefused(self.go_on(), f"restored already, as {winner}")
+
+    def test_a_file_is_not_continued_again_on_another_cluster(self):
+        self.open_till(hosts=3)
+        for count in (2, 3):
+            self.cluster.run(*self.stop)
+            self.assertEqual((self.go_on().returncode, self.pay()), (0, count))
+        self.start(hosts=3)
+        self.assertRefused(self.go_on(), "restored already, as till")
+        self.cluster.run("restore", "till", self.file)
+
+    def test_a_file_is_not_continued_after_a_fork_from_it(self):
+        self.open_till()
+        self.cluster.run(*self.stop)
+        self.cluster.run("restore", "fork", self.file)
+        self.file = self.file.rename(self.file.with_name("away from its note"))
+        self.assertRefused(self.go_on(), "restored already, as fork")
 
     def test_a_file_is_not_continued_after_the_archive_was(self):
         self.open_till()

@@ -2,8 +2,7 @@
 
 import shutil
 
-from harness import fresh_key, request, wait_until, wasm
-from notifier_cases import Merchant
+from harness import fresh_key, request, wait_until
 from open_bugs import demand, open_bug
 from test_restore_choices import ChoiceTest
 
@@ -26,29 +25,16 @@ class Restores(ChoiceTest):
         demand(cluster.guest("till")["state"] == "serving", said)
 
     @open_bug
-    def test_a_released_fork_does_not_repeat_the_work_of_a_later_timer(self):
-        cluster, merchant = self.start(hosts=3, archivers=1), self.enterContext(Merchant())
-        cluster.run("deploy", "shop", wasm("payroll"), f"--env=BANK={merchant.origin}/", "--allow-call", merchant.origin)
-        cluster.insist("shop", "POST", "/")
-        cluster.run("backup", "shop", cluster.folder / "backup")
-        merchant.await_post("2")
-        cluster.run("stop", "shop", "--yes")
-        cluster.run("restore", "shop", cluster.folder / "backup")
-
-        def review():
-            cluster.run("calls", "shop", "--answer=all", "--status=200", check=False)
-            cluster.run("calls", "shop", "--release", check=False)
-            return "all are paid" in cluster.run("logs", "shop").stdout
-        wait_until("the fork's job has ended", review)
-        paid = [body for body, _, _ in merchant.posts]
+    def test_a_fork_whose_overdue_step_makes_no_call_is_not_released_amid_its_job(self):
+        paid = self.fork_a_payroll("--env=DAWDLES=1")
         demand(paid == ["1", "2"], f"the bank paid {paid}")
 
     @open_bug
-    def test_a_file_is_not_continued_on_two_clusters(self):
+    def test_a_copy_of_a_file_is_not_continued_on_another_cluster(self):
         file, key = self.start(hosts=3).folder / "backup", fresh_key()
         self.open_shop("shop")
         self.cluster.run("stop", "shop", "--yes", "--backup", file)
-        self.cluster.run("restore", "shop", file, "--continue")
+        self.cluster.run("restore", "shop", shutil.copy(file, file.with_name("copy")), "--continue")
         self.assertEqual(self.charge(1, key).status, 200)
         if self.start(hosts=3).run("restore", "shop", file, "--continue", check=False).returncode == 0:
             request("POST", self.cluster.guest("shop")["url"] + "/charge", {"card": 1, "amount": 5}, key)

@@ -5,10 +5,10 @@ from unittest import mock
 
 from harness import BUILD, fresh_key, request, wait_until, wasm
 from notifier_cases import Merchant
-from shops import ShopTest
+from tills import TillTest
 
 
-class WrongCalendars(ShopTest):
+class WrongCalendars(TillTest):
     def put_two_days_ahead(self, *nodes):
         self.cluster.kill(*nodes)
         with mock.patch.dict(os.environ, LD_PRELOAD=str(BUILD / "tests/cluster/libcalendar_ahead.so")):
@@ -35,4 +35,19 @@ class WrongCalendars(ShopTest):
         self.bank.held.clear()
         self.put_two_days_ahead("c1", "g1", "h1", "h2", "h3")
         cluster.run("restore", "shop", "--from-archive")
+        self.assertEqual((self.charge(1, key).status, self.bank.arrivals), (502, [1]))
+
+    def test_a_continuation_that_starts_late_sends_no_old_call_again(self):
+        cluster, key = self.start(hosts=3, machines=3, gateways=1, archivers=1), fresh_key()
+        url = self.open_shop("shop", "--key-lifetime=96h")
+        self.bank.held.add(1)
+        request("POST", url + "/charge", {"card": 1, "amount": 5}, key | {"Prefer": "respond-async"})
+        wait_until("the bank has the call", lambda: self.bank.arrivals)
+        cluster.run("stop", "shop", "--yes")
+        self.bank.held.clear()
+        cluster.admin("g1", "PUT", "/v1/fault", {"cut_etcd": True})
+        restore = self.begin("restore", "shop", "--from-archive")
+        wait_until("etcd lists the successor", lambda: self.etcd().items("/tercet/state/routes/guests/"))
+        restore.kill()
+        self.put_two_days_ahead("c1", "g1", "h1", "h2", "h3", "a1")
         self.assertEqual((self.charge(1, key).status, self.bank.arrivals), (502, [1]))

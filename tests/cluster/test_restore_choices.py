@@ -4,7 +4,8 @@ import datetime
 import shutil
 import signal
 
-from harness import fresh_key, request, wait_until
+from harness import fresh_key, request, wait_until, wasm
+from notifier_cases import Merchant
 from tills import TillTest
 
 
@@ -18,6 +19,24 @@ class ChoiceTest(TillTest):
         moment = now() + datetime.timedelta(seconds=0.5)
         wait_until("it has passed", lambda: now() > moment + datetime.timedelta(seconds=0.5))
         return moment.isoformat()
+
+    def fork_a_payroll(self, *flags):
+        """Returns who was paid. The tenant releases the fork as soon as that is allowed."""
+        cluster, merchant = self.start(hosts=3, archivers=1), self.enterContext(Merchant())
+        cluster.run("deploy", "shop", wasm("payroll"), f"--env=BANK={merchant.origin}/", "--allow-call", merchant.origin,
+                    *flags)
+        cluster.insist("shop", "POST", "/")
+        cluster.run("backup", "shop", cluster.folder / "backup")
+        merchant.await_post("2")
+        cluster.run("stop", "shop", "--yes")
+        cluster.run("restore", "shop", cluster.folder / "backup")
+
+        def review():
+            cluster.run("calls", "shop", "--answer=all", "--status=200", check=False)
+            cluster.run("calls", "shop", "--release", check=False)
+            return "all are paid" in cluster.run("logs", "shop").stdout
+        wait_until("the fork's job has ended", review)
+        return [body for body, _, _ in merchant.posts]
 
     def names(self):
         return sorted(guest["name"] for guest in self.cluster.status()["guests"])

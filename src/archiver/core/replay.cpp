@@ -53,6 +53,7 @@ class Replayer {
     if (!replica_->prepare_handover()) return fail("its upgrade does not end");
 
     const GuestSpec spec = replica_->spec();
+    const ClockSetting clocks = replica_->clocks();
     std::vector<RetiredModule> retired = replica_->modules_to_hand_over();
     Bytes state = replica_->export_for_successor(
         order_.until ? VirtualTime::min() : order_.resends_from,
@@ -62,8 +63,10 @@ class Replayer {
     executor_.reset();
     TERCET_TRY(read_back(state, spec, cold));
     Bytes key_seed = replica::key_seed_of_export(state);
-    return ReplayedGuest{revision_of(spec), std::move(key_seed), SharedBytes(std::move(state)),
-                         cold::root_of(cold), std::move(retired)};
+    return ReplayedGuest{
+        revision_of(spec),        std::move(key_seed), SharedBytes(std::move(state)),
+        cold::root_of(cold),      std::move(retired),  clocks.calendar(horizon_),
+        clocks.measured(horizon_)};
   }
 
  private:

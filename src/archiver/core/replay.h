@@ -37,7 +37,9 @@ struct ReplayedGuest {
   SharedBytes state;
   cold::PageRef cold_root;             // That the state names.
   std::vector<RetiredModule> retired;  // That the state needs.
-  TERCET_FIELDS(revision, key_seed, state, cold_root, retired)
+  WallTime as_of;                      // By its own calendar.
+  Duration measured{};                 // See ClockSetting.
+  TERCET_FIELDS(revision, key_seed, state, cold_root, retired, as_of, measured)
 };
 
 // Blocks. Fails unless every hash that the replicas agreed on comes out again.

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include "archiver/core/blob_keeper.h"
 #include "common/base/probe.h"
+#include "common/model/doubt_of_keys.h"
 #include "common/runtime/offload.h"
 #include "common/spec/replica_memory.h"
 #include "guest/cold/tree_scrub.h"
@@ -12,9 +13,6 @@
 
 namespace tercet::archive {
 namespace {
-
-// Partners remember a key for a day as a rule, and some for much less.
-constexpr Duration kOldestResentCall = 1h;
 
 // The settings for a deployment that goes on from `replayed`. `newest` are those of its run,
 // and `last` those of the succession's last run.
@@ -28,6 +26,10 @@ GuestSpec successor_of(const GuestSpec& newest, const GuestSpec& last,
     spec.secrets = last.secrets;
   }
   spec.archive.value.succession = succession_of(newest);
+  // The leader reads the state's time and its doubt here, and then dates the successor itself.
+  const std::optional<Duration> doubt = doubt_left(newest, replayed.measured);
+  spec.born = replayed.as_of;
+  spec.archive.value.doubts_keys_until = doubt ? spec.born + *doubt : WallTime{};
   spec.seed.clear();
   spec.revision = 0;
   spec.first_revision.reset();
@@ -131,7 +133,7 @@ void ReplayQueue::start(const AskReplay& asked, Duration calendar_lag, const Don
   };
   ReplayOrder order{range->base->spec, range->base->checkpoint, range->end.index};
   if (asked.until) order.until = virtual_time(*asked.until);
-  order.resends_from = virtual_time(loop_.wall_time() + calendar_lag - kOldestResentCall);
+  order.resends_from = virtual_time(loop_.wall_time() + calendar_lag - kOldestReplayedCall);
 
   std::optional<ColdReplayFiles> cold_files;
   cold::SharedVersion cold_base;

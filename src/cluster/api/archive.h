@@ -64,7 +64,10 @@ struct HeldCallsView {
   std::string hold = kHolds[0];
   bool doubts_keys = false;
   std::vector<uint64_t> unsent;  // The held calls that no earlier gateway can have sent.
-  TERCET_FIELDS(awaits_review, has_open_work, held, calls, hold, doubts_keys, unsent)
+  bool may_be_amid_a_job = false;
+  std::optional<double> doubt_left_s;  // For a final backup's Provenance.
+  TERCET_FIELDS(awaits_review, has_open_work, held, calls, hold, doubts_keys, unsent,
+                may_be_amid_a_job, doubt_left_s)
 };
 
 struct CallDecision {

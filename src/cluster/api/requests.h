@@ -160,9 +160,10 @@ struct Provenance {
   std::vector<std::string> secrets;      // Each as its option and name: "client-cert https://bank".
   std::string encrypted_secrets;         // In hex. Only the cluster that wrote them has the key.
   std::string former_name;
+  std::optional<double> doubt_left_s;  // See common/model/doubt_of_keys.h.
 
   TERCET_FIELDS(former_tenant, caller_token_hash, public_only, secrets, encrypted_secrets,
-                former_name)
+                former_name, doubt_left_s)
 };
 
 // Bytes that wait on an admin port to be downloaded.

@@ -105,10 +105,12 @@ struct TenantGuestView {
   bool awaits_review = false;
   std::vector<SecretView> secrets;
   std::vector<std::string> left_out;  // By the restore that this answers, as withdrawn since.
+  std::string
+      restored_from;     // Which guest and moment that brought back from the archive, in words.
   std::string instance;  // Tells it from other guests that have had its name, and says no more.
 
   TERCET_FIELDS(name, tenant, url, host_name, state, reason, timing, release, module, revision,
-                upgrading, slowed, awaits_review, secrets, left_out, instance)
+                upgrading, slowed, awaits_review, secrets, left_out, restored_from, instance)
 };
 
 // Where placement has had to yield in keeping tenants apart. All are empty if it has not.
@@ -182,7 +184,8 @@ struct GuestView : TenantGuestView {
                 slip_budget, debt_s, one_host_bits, deadline_ms, rung, slowdown, suspended,
                 bits_owed, least_rung, leak_bound, divergences, last_diverged, rebuilds,
                 longest_pause_ms, latencies, counted_for_ms, yields, format, clock_format, crashes,
-                data_used_percent, store_full, archive, awaits_review, secrets, left_out, instance)
+                data_used_percent, store_full, archive, awaits_review, secrets, left_out,
+                restored_from, instance)
 };
 
 // A tenant has as many shares of slips as it has lately run guests at once.

@@ -23,6 +23,12 @@ struct ArchiverAddress {
 // How many archivers of a set must have an entry, or grant a seal.
 constexpr size_t archive_quorum(size_t set_size) { return set_size / 2 + 1; }
 
+// Partners remember a key for a day as a rule, and some for much less. So a continuation sends an
+// open call again only within an hour. That is shared between the call's age at the replay, the
+// rest of the restore, and the wait for a gateway and hosts once the guest is listed.
+constexpr Duration kOldestReplayedCall = 45min;
+constexpr Duration kLatestResending = 10min;
+
 enum class RestoredAs : uint8_t {
   kNothing,
   kFork,          // From a file or to an earlier time, so it may lack calls that were made.
@@ -58,7 +64,7 @@ struct ArchiveSettings {
   // The last calls that the tenant has let go in the review. Each is listed before a gateway hears
   // of it, so no gateway has sent any other.
   std::vector<uint64_t> sent_in_review;
-  // Until then an ordinary key that it does not know is refused, as its original may have taken it.
+  // Less the spec's `born`, how long it doubts keys: see common/model/doubt_of_keys.h.
   WallTime doubts_keys_until;
 
   bool is_continuation() const { return restored_as == RestoredAs::kContinuation; }

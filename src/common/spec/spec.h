@@ -100,8 +100,10 @@ struct GuestSpec {
   GuestId id;
   std::string name;
   std::string tenant;
-  std::string module;            // SHA-256 of the WebAssembly file, in hex.
-  uint64_t program_size = 0;     // The memory that the module takes once it is translated.
+  std::string module;  // SHA-256 of the WebAssembly file, in hex.
+  // The memory that it takes to load: the translated module, and any inputs that wait in its
+  // `origin` beyond what its limits allow for.
+  uint64_t program_size = 0;
   std::vector<std::string> env;  // "KEY=value".
   std::string seed;              // Secret, in hex: keys the guest's randomness and hashes.
   WallTime born;                 // By the controller's calendar: see ClockSetting.

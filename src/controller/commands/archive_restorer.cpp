@@ -3,6 +3,7 @@
 #include "cluster/records/keys.h"
 #include "common/base/format_rules.h"
 #include "common/base/probe.h"
+#include "common/model/doubt_of_keys.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -212,7 +213,10 @@ void ArchiveRestorer::replay(Job& job) {
 Deployment ArchiveRestorer::deployment_of(const Job& job) const {
   const SuccessionReplay& attempt = *job.attempt;
   const bool has_moved = parts_.backups.has_moved(attempt.succession(), attempt.last_started());
-  return {.spec = attempt.successor(has_moved), .by = job.order.by, .replaces = job.original};
+  Deployment deployment{
+      .spec = attempt.successor(has_moved), .by = job.order.by, .replaces = job.original};
+  deployment.doubt_left = doubt_left(deployment.spec, 0ns);
+  return deployment;
 }
 
 void ArchiveRestorer::rehearse(Job& job) {
@@ -248,6 +252,7 @@ void ArchiveRestorer::await_successor(Job& job) {
   const Guest* listed = find_successor(job);
   TERCET_CHECK(listed);  // The Deployer answers in the very call that lists it.
   const GuestId successor = listed->id();
+  job.restored_from = job.attempt->restored_from();
   job.attempt.reset();
   job.original.reset();
   job.next_attempt = context_.loop.now() + kLostSourcePatience;
@@ -259,7 +264,8 @@ void ArchiveRestorer::await_successor(Job& job) {
 }
 
 void ArchiveRestorer::answer_when_serving(Job& job, GuestId successor) {
-  const auto answer = [this, &job](const Outcome<GuestStatus>& status) {
+  const auto answer = [this, &job](Outcome<GuestStatus> status) {
+    if (status) status->restored_from = job.restored_from;
     status ? end(job, status) : std::exchange(job.done, nullptr)(status);
   };
   parts_.waiters.add(successor, {}, job.lifetime.guard(answer), timings::kStartUpPatience);

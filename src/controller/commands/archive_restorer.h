@@ -63,7 +63,8 @@ class ArchiveRestorer {
     bool has_lapsed = false;  // A leader of an earlier release has let the original serve again.
     Store::Revision begun_at = 0;  // The attempt.
     RealTime next_attempt;
-    Lifetime lifetime;  // Of the attempt.
+    std::optional<RestoredFrom> restored_from;  // Once the successor is listed.
+    Lifetime lifetime;                          // Of the attempt.
   };
   using Step = void (ArchiveRestorer::*)(Job&);
 

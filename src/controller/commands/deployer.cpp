@@ -5,6 +5,8 @@
 #include "cluster/records/env_encryption.h"
 #include "common/base/format_rules.h"
 #include "common/base/hash.h"
+#include "common/model/doubt_of_keys.h"
+#include "controller/commands/hold_change.h"
 #include "controller/commands/spec_check.h"
 #include "controller/placement/room.h"
 #include "controller/placement/spare_room.h"
@@ -483,6 +485,14 @@ void Deployer::seat(const std::string& name) {
     return finish(name, tl::unexpected(current.error()));
   GuestSpec spec = deployment.spec;
   spec.born = agreed_calendar(context_.loop, state_, detector_);
+  if (format_rules::hands_on_doubt(state_.format())) {
+    ArchiveSettings& settings = spec.archive.value;
+    if (settings.restored_as == RestoredAs::kFork) {
+      begin_doubt_of_keys(spec);
+    } else if (deployment.doubt_left) {
+      settings.doubts_keys_until = spec.born + *deployment.doubt_left;
+    }
+  }
   spec.slip_debt = inherited->debt;
   if (!spec.timing.deadline_is_fixed) spec.timing.deadline = tenancy_.deadlines.deadline();
   if (spec.seed.empty()) spec.seed = to_hex(context_.loop.random_bytes(32));

@@ -110,6 +110,7 @@ Outcome<> SuccessionReplay::choose_succession(const Successions& answers) {
   size_t witnesses = 0;
   question_.succession = newest->succession;
   question_.until = order_.until;
+  last_born_ = newest->born;
   bool has_the_time = !order_.until;
   for (const auto& [name, set] : archivers_.sets()) {
     if (std::ranges::count(set.members, holder) == 0) continue;
@@ -249,6 +250,12 @@ void SuccessionReplay::ask_next_replayer(const Done<>& done) {
         failures_ += fmt::format(". {}: {}", archiver.id, failure);
         ask_next_replayer(done);
       });
+}
+
+RestoredFrom SuccessionReplay::restored_from() const {
+  TERCET_CHECK(replayed_);
+  if (order_.until || !archivers_.keep_rosters()) return {last_born_, order_.until};
+  return {last_born_, replayed_->spec.born};
 }
 
 GuestSpec SuccessionReplay::successor(bool has_moved) const {

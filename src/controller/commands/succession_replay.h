@@ -35,6 +35,7 @@ class SuccessionReplay {
   bool is_lost_by(const std::vector<ArchiverAddress>& set) const;
   // Requires: it has replayed. If the guest `has_moved` on from a file, this one is a fork.
   GuestSpec successor(bool has_moved) const;
+  RestoredFrom restored_from() const;
 
  private:
   struct Replayed {
@@ -67,6 +68,7 @@ class SuccessionReplay {
   bool has_quorum_ = false;  // Of witnesses. Otherwise it was forced.
   uint64_t generation_ = 0;
   uint64_t last_started_ = 0;
+  WallTime last_born_;
   archive::AskReplay question_;
   std::vector<ArchiverAddress> replayers_;  // Yet to be tried, the best last.
   archive::ReplayPoint longest_;            // Of any log, when those were chosen.

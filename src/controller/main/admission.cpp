@@ -350,6 +350,11 @@ Outcome<Deployment> admit(ByteView body, const Applicant& applicant,
   TERCET_TRY(limit_tenants_calls(deployment->spec, {}, applicant));
   deployment->origin = origin;
   if (origin) mark_as_restored(*deployment, replica::format_of_export(*origin), asked.continues);
+  if (provenance.doubt_left_s) {
+    constexpr double kMostSeconds = 24h * 3650 / 1s;
+    deployment->doubt_left =
+        from_milliseconds(1000 * std::clamp(*provenance.doubt_left_s, -kMostSeconds, kMostSeconds));
+  }
   if (const Result<> valid = check_key_headers(deployment->spec); !valid)
     return refuse(Kind::kInvalid, "{}", valid.error().message);
   TERCET_TRY(check_may_unpack(deployment->spec, applicant));

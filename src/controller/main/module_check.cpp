@@ -96,9 +96,13 @@ Result<CheckedModule> try_module(const CheckRequest& request, ByteView origin) {
         "the module accepts no connections, so with --listen it would get no request. Leave that "
         "out, or upgrade with --no-listen");
   }
-  net::allow_more_memory(kReplicasInACheck * replica::address_space_for(request.spec));
-  TERCET_TRY(replica::check_fits(**program, request.spec, origin));
-  return CheckedModule{replica::size_in_memory(**program), replica::key_seed_of_export(origin),
+  GuestSpec spec = request.spec;
+  spec.program_size = replica::size_in_memory(**program);
+  const size_t for_waiting_inputs = replica::room_lacking_for_export(origin, spec);
+  spec.program_size += for_waiting_inputs;
+  net::allow_more_memory(kReplicasInACheck * replica::address_space_for(spec) + for_waiting_inputs);
+  TERCET_TRY(replica::check_fits(**program, spec, origin));
+  return CheckedModule{spec.program_size, replica::key_seed_of_export(origin),
                        replica::least_format_for(**program)};
 }
 

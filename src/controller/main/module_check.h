@@ -15,7 +15,7 @@ namespace tercet::controller {
 constexpr const char* kModuleCheckCommand = "check-module";
 
 struct CheckedModule {
-  uint64_t program_size = 0;            // The memory that it takes once it is translated.
+  uint64_t program_size = 0;            // See GuestSpec.
   Bytes key_seed;                       // Of `origin`.
   Format least_format = kOldestFormat;  // That a cluster must have to load it.
 

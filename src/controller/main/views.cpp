@@ -1,5 +1,7 @@
 #include "controller/main/views.h"
 
+#include "cluster/api/restore_text.h"
+
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -181,6 +183,10 @@ api::TenantGuestView tenant_view(const GuestStatus& guest, const OpenDeployments
               format_rules::has_archive(spec.format) && spec.archive.value.hold != Hold::kNone,
           .secrets = std::move(secrets),
           .left_out = guest.left_out,
+          .restored_from = guest.restored_from
+                               ? api::describe_origin(spec.name, guest.restored_from->started,
+                                                      guest.restored_from->as_of)
+                               : "",
           .instance =
               to_hex(sha256(fmt::format("instance {} {}", spec.id.value, spec.seed)).substr(0, 8))};
 }

@@ -44,13 +44,18 @@ Outcome<> FinalBackups::check_start(const GuestSpec& spec) const {
 }
 
 void FinalBackups::on_start(const GuestSpec& spec) {
-  if (spec.archive.value.restored_as == RestoredAs::kMove) {
+  if (spec.archive.value.generation == 0) {
+    // A fork uses the file up too: once it is released, it makes calls that the file lacks.
     const auto found = by_state_.find(spec.origin);
-    if (found == by_state_.end()) return add(spec.origin, {spec.tenant, spec.name});
-    found->second.successor = spec.name;
-    return write(spec.origin, found->second);
+    if (found == by_state_.end()) {
+      if (spec.archive.value.restored_as == RestoredAs::kMove)
+        add(spec.origin, {spec.tenant, spec.name});
+    } else if (found->second.successor.empty()) {
+      found->second.successor = spec.name;
+      write(spec.origin, found->second);
+    }
+    return;
   }
-  if (spec.archive.value.generation == 0) return;
   for (auto& [state, record] : by_state_) {
     if (record.succession != succession_of(spec) || !record.successor.empty()) continue;
     record.successor = spec.name;

@@ -56,8 +56,9 @@ struct Deployment {
   Format least_format = kOldestFormat;  // That the cluster must have for that state and the module.
   Actor by;                  // The operator is held to no quota but a tenant's number of guests.
   std::string caller_token;  // The text of a new one. It is not stored.
-  std::optional<GuestId> replaces;  // The guest of that name, which the Stopper holds.
-  bool waives_review = false;       // It counts only in a cluster whose format has no reviews.
+  std::optional<GuestId> replaces;     // The guest of that name, which the Stopper holds.
+  bool waives_review = false;          // It counts only in a cluster whose format has no reviews.
+  std::optional<Duration> doubt_left;  // Of its predecessor: see common/model/doubt_of_keys.h.
 };
 
 // What the operator has laid down for every guest that a tenant starts. It may narrow `spec`. A
@@ -181,6 +182,11 @@ struct AdminPort {
   std::string url;
 };
 
+struct RestoredFrom {
+  WallTime started;               // The last guest of the succession.
+  std::optional<WallTime> as_of;  // An archiver of format 4 does not say.
+};
+
 struct GuestStatus {
   GuestSpec spec;  // Its seed is secret: show it to nobody.
   Assignment assignment;
@@ -212,8 +218,9 @@ struct GuestStatus {
   uint8_t key_fill_percent = 0;
   uint64_t crashes = 0;
   DataFill data_fill;
-  std::vector<std::string> left_out;  // Only in the answer to a restore.
-  bool is_quarantined = false;        // Then only `spec` and `reason` say anything.
+  std::vector<std::string> left_out;          // Only in the answer to a restore.
+  std::optional<RestoredFrom> restored_from;  // Likewise, if that is from the archive.
+  bool is_quarantined = false;                // Then only `spec` and `reason` say anything.
   ArchiveReport archive;
 };
 

@@ -4,7 +4,7 @@
 
 #include "common/exchange/key_stamp.h"
 #include "common/model/clock_setting.h"
-#include "common/spec/spec.h"
+#include "common/model/doubt_of_keys.h"
 
 namespace tercet::gateway {
 
@@ -13,9 +13,14 @@ struct ForkDoubt {
   const ClockSetting& clocks;
   VirtualTime now;
 
-  // Until its tenant accepts unknown keys.
+  // Until its tenant accepts unknown keys. A fork that has never had an origin can charge nobody,
+  // and is spared. The origins that its predecessors gave up are dated at its first instant.
   static bool applies_to(const GuestSpec& spec) {
-    return spec.archive.value.doubts_keys_until != WallTime{};
+    if (spec.archive.value.doubts_keys_until == WallTime{}) return false;
+    const std::vector<FormerOrigin>& former = spec.former_calls.value;
+    return !spec.allowed_calls.empty() ||
+           (spec.upgrade && !spec.upgrade->to.allowed_calls.empty()) ||
+           (!former.empty() && former.front().until > VirtualTime(1ns));
   }
 
   // `stamp` is kNoStamp for an ordinary key.
@@ -23,10 +28,7 @@ struct ForkDoubt {
     if (!applies_to(spec)) return false;
     if (stamp != kNoStamp)
       return stamp <= (clocks.calendar_origin + kMaxClockLead).time_since_epoch() / 1ms;
-    const ArchiveSettings& archive = spec.archive.value;
-    // A fork's continuation was born later, and by another calendar.
-    if (archive.knows_its_past()) return clocks.calendar(now) < archive.doubts_keys_until;
-    return clocks.measured(now) < archive.doubts_keys_until - spec.born;
+    return clocks.measured(now) < spec.archive.value.doubts_keys_until - spec.born;
   }
 };
 

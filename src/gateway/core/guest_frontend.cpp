@@ -607,7 +607,17 @@ void GuestFrontend::release(const Output& output, RealTime leave_at) {
   }
 }
 
+bool GuestFrontend::is_predecessors(const Output& call) const {
+  return spec_.archive.value.is_continuation() && call.at == VirtualTime{};
+}
+
 void GuestFrontend::place_call(const Output& call) {
+  const ClockSetting* clocks = sequencer_.clock_setting();
+  if (is_predecessors(call) && clocks &&
+      clocks->calendar(sequencer_.clock().anchor(loop_.now())) > spec_.born + kLatestResending) {
+    return calls_.answer(call.id, {.body = "the outcome is unknown: the call may have been sent "
+                                           "before a restore, too long ago to be repeated"});
+  }
   calls_.place(call.id, call.payload.view(),
                sequencer_.is_inherited(call.at) ? std::optional(call.at) : std::nullopt);
 }
@@ -621,6 +631,12 @@ ReviewStatus GuestFrontend::review() const {
       calls_.count_open() > status.calls.size() ||
       (hold() == Hold::kDraining && pending_.has_sealed()) ||
       (hold() == Hold::kReview && sequencer_.time_reached() < quiet_at_.value_or(kNever));
+  // An earlier gateway may have held calls.
+  status.may_be_amid_a_job = hold() == Hold::kReview && sequencer_.next_activity() &&
+                             (review_.has_held_any() || epoch_ > Epoch{1});
+  const ClockSetting* clocks = sequencer_.clock_setting();
+  status.doubt_left =
+      doubt_left(spec_, clocks ? clocks->measured(sequencer_.clock().anchor(loop_.now())) : 0ns);
   for (const auto& [number, call] : status.calls) {
     if (!sequencer_.is_inherited(call.at)) status.unsent.push_back(number);
   }
@@ -631,10 +647,9 @@ bool GuestFrontend::decide_call(uint64_t number, const CallVerdict& verdict) {
   const std::optional<Output> call = review_.take(number);
   if (!call) return false;
   // The archive may lack the end of its predecessor's `sent_in_review`.
-  const bool is_predecessors = spec_.archive.value.is_continuation() && call->at == VirtualTime{};
   if (verdict.response) {
     calls_.answer(number, *verdict.response);
-  } else if (verdict.is_first_sending && !is_predecessors) {
+  } else if (verdict.is_first_sending && !is_predecessors(*call)) {
     calls_.place(number, call->payload.view());
   } else {
     place_call(*call);

@@ -121,6 +121,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   ClientInput as_logged(const ClientInput& sent, Await& await) const;
   void doubt_early_requests();
   Duration reply_timeout(RealTime now) const;
+  bool is_predecessors(const Output& call) const;
   void place_call(const Output& call);
   // These two are CallHandler's is_current and is_confirmed.
   bool is_current() const;

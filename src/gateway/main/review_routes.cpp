@@ -28,7 +28,9 @@ void list_held_calls(const Gateway& gateway, GuestId guest, const node::Exchange
       .held = status.calls.size(),
       .hold = api::kHolds.at(static_cast<size_t>(status.hold)),
       .doubts_keys = status.doubts_keys,
-      .unsent = exchange.query.empty() ? status.unsent : std::vector<uint64_t>()};
+      .unsent = exchange.query.empty() ? status.unsent : std::vector<uint64_t>(),
+      .may_be_amid_a_job = status.may_be_amid_a_job};
+  if (status.doubt_left) view.doubt_left_s = to_seconds(*status.doubt_left);
   const HiddenSecrets secrets(*gateway.spec_of(guest));
   for (const auto& [number, output] : status.calls) {
     if (view.calls.size() == kMostListed) break;

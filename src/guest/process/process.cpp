@@ -386,6 +386,12 @@ Bytes Process::export_state() {
                              context_.watches_timers, context_.marks);
 }
 
+WallTime Process::time_of_export(ByteView exported) {
+  Decoder decoder(exported);
+  decoder.take<ByteView>();
+  return decoder.take<ProcessState>().calendar_origin;
+}
+
 Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
   constexpr size_t kMaxEventSize = kMaxLargeMessage;
   constexpr size_t kMaxReasonSize = 1000;

@@ -184,6 +184,8 @@ class Process {
   // From that, which need not be trusted, what open() takes for a guest at virtual time zero. The
   // time since the backup has passed for it, as in an outage.
   static Result<Bytes> import_state(ByteView exported, const GuestSpec& spec);
+  // Its calendar when it was exported.
+  static WallTime time_of_export(ByteView exported);
   // What import_state() could not judge, once that has been opened.
   Result<> check_import() const;
 

@@ -232,6 +232,8 @@ void Replica::upgrade(Upgrade order, VirtualTime time) {
 
 const GuestSpec& Replica::spec() const { return parts_->engine->supervisor().spec(); }
 
+ClockSetting Replica::clocks() const { return parts_->engine->keys().state().clocks.value(); }
+
 bool Replica::is_upgrading() const {
   return parts_->engine->supervisor().plain().order.has_value();
 }

@@ -81,6 +81,7 @@ class Replica {
   void hold(const HeldSpan& span);
   // Corrects its calendar and the age of its keys. Only at a reached horizon.
   void set_clocks(const ClockSetting& clocks, VirtualTime at = {});
+  ClockSetting clocks() const;
   // For its state, from now on. An earlier one than it has changes nothing.
   void raise_format(Format format);
 

@@ -27,6 +27,8 @@ constexpr size_t kMaxListSize = 3 * kPartSize;
 // backlog at which a gateway refuses requests.
 constexpr size_t kCopiesOfTheCore = 7;
 constexpr size_t kLeastRoomForTheCore = 32 << 20;
+// A replica is counted for more if its core needs that, up to what the longest pause can leave.
+constexpr size_t kMostRoomForTheCore = 256 << 20;
 // What a waiting input or a batch takes in memory, beside its bytes.
 constexpr size_t kWeightOfAnItem = 64;
 constexpr Duration kMaxAge = 24h * 36'500;
@@ -250,6 +252,16 @@ size_t count_waiting_requests(const ExportedCore& core) {
   return waiting;
 }
 
+// `size` is that of its part. Requires: its batches are valid.
+size_t weight_of(const ExportedCore& core, size_t size) {
+  return size + kWeightOfAnItem * (count_waiting_requests(core) + core.batches.size());
+}
+
+size_t room_for_the_core(const GuestSpec& spec) {
+  return std::max(kLeastRoomForTheCore,
+                  (size_t{ReplicaMemory(spec).total_mib()} << 20) / kCopiesOfTheCore);
+}
+
 // Otherwise they end as unknown. A fork's are held for review, unless it may make no calls.
 bool takes_over_calls(const GuestSpec& spec) {
   const ArchiveSettings& settings = spec.archive.value;
@@ -441,8 +453,7 @@ class ExportReader {
   // `size` is that of its part.
   Result<Bytes> finish(ExportedCore core, size_t size, Format written_in) {
     TERCET_TRY(check(core, !format_rules::restores_without_seeds(written_in)));
-    TERCET_TRY(
-        check_room(size + kWeightOfAnItem * (count_waiting_requests(core) + core.batches.size())));
+    TERCET_TRY(check_room(weight_of(core, size)));
     core.interrupted = std::move(interrupted_);
     core.checked_tokens = std::move(checked_tokens_);
     core.timers = std::move(timers_);
@@ -460,9 +471,7 @@ class ExportReader {
   }
 
   Result<> check_room(size_t weight) const {
-    if (is_from_an_archiver(spec_)) return {};
-    const size_t counted = size_t{ReplicaMemory(spec_).total_mib()} << 20;
-    if (weight <= std::max(kLeastRoomForTheCore, counted / kCopiesOfTheCore)) return {};
+    if (is_from_an_archiver(spec_) || weight <= room_for_the_core(spec_)) return {};
     return fail(
         "what waits in it takes {} MiB, which is too much for so small a guest: raise --memory-mib",
         weight >> 20);
@@ -567,6 +576,23 @@ cold::PageHash cold_root_of_export(ByteView state) {
 
 Bytes key_seed_of_export(ByteView state) {
   return core_of_export(state, kMaxArchivedPartSize).value_or(ExportedCore{}).key_seed;
+}
+
+WallTime time_of_export(ByteView state) {
+  return guest::Process::time_of_export(core_of_export(state).value_or(ExportedCore{}).process);
+}
+
+size_t room_lacking_for_export(ByteView state, const GuestSpec& spec) {
+  size_t weight = 0, last = 0;
+  for (Decoder frames(state); frames.ok() && !frames.at_end();) {
+    last = decompressed_size(frames.take<ByteView>());
+    weight = std::max(weight, last);
+  }
+  const std::optional<ExportedCore> core = core_of_export(state, kMostRoomForTheCore);
+  if (core && check(*core, !format_rules::restores_without_seeds(format_of_export(state))))
+    weight = std::max(weight, weight_of(*core, last));
+  if (weight <= room_for_the_core(spec) || weight > kMostRoomForTheCore) return 0;
+  return ((weight * kCopiesOfTheCore >> 20) + 1 - ReplicaMemory(spec).total_mib()) << 20;
 }
 
 std::vector<uint64_t> unanswered_calls_of_export(ByteView state) {

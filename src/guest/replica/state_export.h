@@ -24,6 +24,10 @@ Format format_of_export(ByteView state);
 Bytes key_seed_of_export(ByteView state);
 // Zero unless it names cold pages that it does not hold.
 cold::PageHash cold_root_of_export(ByteView state);
+// By the guest's calendar.
+WallTime time_of_export(ByteView state);
+// By how many bytes a replica must count for more than `spec` says, to hold what waits in `state`.
+size_t room_lacking_for_export(ByteView state, const GuestSpec& spec);
 // The numbers of the calls for which it has no result.
 std::vector<uint64_t> unanswered_calls_of_export(ByteView state);
 

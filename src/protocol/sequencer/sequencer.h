@@ -123,6 +123,8 @@ class Sequencer {
   VirtualTime inherited_until() const { return recovery_ ? kNever : inherited_until_; }
   // Every output that was made before this has had its vote.
   VirtualTime time_reached() const { return tracker_.time_reached(); }
+  // When the guest next wakes with no input, if it will.
+  std::optional<VirtualTime> next_activity() const { return forecast_.next(); }
   // See ArchiveStage.
   bool is_archived() const { return !log_.empty() && log_[log_.last()].is_archived(); }
   bool awaits_archive() const { return next_archive_stage() == ArchiveStage::kAwaited; }

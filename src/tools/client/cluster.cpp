@@ -66,8 +66,9 @@ std::vector<Question> ask_who_leads(const std::vector<std::string>& controllers,
 }
 
 // What was not chosen is left to the cluster, whose version may have other defaults.
-json::Value choices_of(const api::DeployRequest& deployment) {
-  const auto usual = std::get<json::Object>(json::to_value(api::DeployRequest{}).held);
+template <class Settings>
+json::Value choices_of(const Settings& deployment) {
+  const auto usual = std::get<json::Object>(json::to_value(Settings{}).held);
   json::Value choices = json::to_value(deployment);
   std::erase_if(std::get<json::Object>(choices.held), [&](const auto& member) {
     return std::ranges::any_of(usual, [&](const auto& other) {
@@ -260,7 +261,7 @@ Result<api::GuestView> Cluster::restore(const api::BackupFile& backup) const {
   json::Value body = choices_of(backup.settings);
   auto& members = std::get<json::Object>(body.held);
   members.emplace_back("wasm", upload_of(backup.wasm));
-  std::ranges::move(std::get<json::Object>(json::to_value(backup.provenance).held),
+  std::ranges::move(std::get<json::Object>(choices_of(backup.provenance).held),
                     std::back_inserter(members));
   return call(verbs::kRestore, upload, json::print_value(body, false), kBackupTimeout);
 }

@@ -23,6 +23,7 @@ struct CallsArguments {
   std::string body;
   bool release = false;
   bool accept_keys = false;
+  bool accept_timers = false;
   bool json = false;
 };
 
@@ -42,7 +43,7 @@ void print_held_calls(const std::string& name, const api::HeldCallsView& view) {
 }
 
 Result<> release_guest(const client::Cluster& cluster, const CallsArguments& options) {
-  TERCET_TRY(check_review_is_over(cluster, options.name));
+  TERCET_TRY(check_review_is_over(cluster, options.name, options.accept_timers));
   TERCET_TRY(end_review(cluster, options.name));
   if (options.accept_keys) TERCET_TRY(accept_keys(cluster, options.name));
   const Result<api::HeldCallsView> view = cluster.call(api::verbs::kHeldCalls, options.name);
@@ -142,7 +143,7 @@ Result<> decide_calls(const client::Cluster& cluster, const std::string& name,
 }
 
 Result<> review_calls(const client::Cluster& cluster, const CallsArguments& options) {
-  const bool releases = options.release || options.accept_keys;
+  const bool releases = options.release || options.accept_keys || options.accept_timers;
   const bool answers = !options.answer.empty();
   const int decides = !options.send.empty() + answers + !options.decisions_file.empty();
   if (decides + releases > 1)
@@ -195,6 +196,8 @@ void add_calls(Command root) {
   command.flag("--release", options.release, "End the review: the guest serves, and calls freely");
   command.flag("--accept-keys", options.accept_keys,
                "The same, and take an idempotency key that it does not know for a new one");
+  command.flag("--accept-timers", options.accept_timers,
+               "Release it although it may be amid a job that makes calls");
   add_json_flag(command, options.json);
   cluster_action(command,
                  [&](const client::Cluster& cluster) { return review_calls(cluster, options); });

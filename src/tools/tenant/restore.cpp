@@ -1,6 +1,8 @@
 #include "cluster/api/backup_file.h"
+#include "cluster/api/restore_text.h"
 #include "common/base/files.h"
 #include "common/base/format_rules.h"
+#include "guest/replica/state_export.h"
 #include "tools/command/common.h"
 #include "tools/tenant/backup_password.h"
 #include "tools/tenant/commands.h"
@@ -8,6 +10,7 @@
 #include "tools/tenant/restore_archive.h"
 #include "tools/tenant/review.h"
 #include "tools/tenant/secrets.h"
+#include "tools/tenant/used_backups.h"
 
 namespace tercet::cli {
 namespace {
@@ -66,6 +69,8 @@ Result<> announce_restored(const api::GuestView& guest, bool json) {
   warn_if_without_standby(guest, stderr);
   for (const std::string& setting : guest.left_out)
     fmt::print(stderr, "Left out, since it has been withdrawn: {}\n", harmless(setting));
+  if (!json && !guest.restored_from.empty())
+    fmt::print("Brought back {}.\n", harmless(guest.restored_from));
   if (json) {
     print_json(guest);
   } else if (guest.awaits_review) {
@@ -98,15 +103,17 @@ Result<> restore(const client::Cluster& cluster, RestoreArguments options) {
         "guest made. Leave --continue out, and review the calls with `tercet calls`",
         options.file, number_of(backup->format));
   }
-  if (options.chosen.continues && can_be_final && !backup->settings.continues &&
-      !is_final(cluster, *backup)) {
+  const bool was_final = backup->settings.continues ||
+                         (options.chosen.continues && can_be_final && is_final(cluster, *backup));
+  if (options.chosen.continues && can_be_final && !was_final) {
     return fail(
         "{} may lack calls that its guest made, since it is not from `tercet stop --backup`, or is "
         "of a fork. Leave --continue out, and review the calls with `tercet calls`",
         options.file);
   }
+  if (options.chosen.continues) TERCET_TRY(check_is_unused(options.file, *backup));
   backup->settings = settings_for(options, std::move(backup->settings));
-  const Result<api::GuestView> guest = cluster.restore(*backup);
+  Result<api::GuestView> guest = cluster.restore(*backup);
   if (!guest) {
     // So says a controller of the last release, of the part that names the format.
     const std::string why = harmless(guest.error().message);
@@ -115,6 +122,14 @@ Result<> restore(const client::Cluster& cluster, RestoreArguments options) {
     return fail("{}. The backup is of format {}, which every node of the cluster must know", why,
                 number_of(backup->format));
   }
+  if (const Result<> noted =
+          was_final ? note_as_used(options.file, *backup, guest->name) : Result<>();
+      !noted) {
+    fmt::print(stderr, "Warning: {}. So no other cluster will refuse --continue for this file.\n",
+               noted.error().message);
+  }
+  guest->restored_from = api::describe_origin(backup->provenance.former_name, std::nullopt,
+                                              replica::time_of_export(backup->state));
   return announce_restored(*guest, options.json);
 }
 

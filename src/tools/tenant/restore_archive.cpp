@@ -47,6 +47,8 @@ Result<> restore_site(const std::function<Result<client::Cluster>()>& open_clust
       });
       restored += guest.has_value();
       if (!guest) fmt::print(stderr, "tercet: {}: {}\n", wanted.name, guest.error().message);
+      if (guest && !json && !guest->restored_from.empty())
+        fmt::print("Brought back {}.\n", harmless(guest->restored_from));
       if (guest && !json) fmt::print("{} is {} at {}\n", guest->name, guest->state, guest->url);
     }
   };

@@ -8,6 +8,7 @@
 #include "common/base/clock.h"
 #include "common/base/files.h"
 #include "common/base/hash.h"
+#include "common/model/doubt_of_keys.h"
 #include "guest/replica/state_export.h"
 #include "tools/command/common.h"
 
@@ -57,6 +58,8 @@ Result<std::optional<api::BackupFile>> try_complete_backup(const client::Cluster
   TERCET_TRY(backup);
   // What a fork does not know, its backup does not know either.
   backup->settings.continues = before->hold == "stopping" && !before->doubts_keys;
+  if (format_rules::hands_on_doubt(backup->format))
+    backup->provenance.doubt_left_s = before->doubt_left_s;
   const Result<HeldCallsView> after =
       await_gateway(cluster, name, kHoldPatience, &HeldCallsView::awaits_review);
   TERCET_TRY(after);
@@ -116,11 +119,13 @@ bool is_final(const client::Cluster& cluster, const api::BackupFile& backup) {
   return cluster.call(api::verbs::kFinalBackup, to_hex(sha256(backup.state))).has_value();
 }
 
-Result<> check_review_is_over(const client::Cluster& cluster, const std::string& name) {
+Result<> check_review_is_over(const client::Cluster& cluster, const std::string& name,
+                              bool accepts_timers) {
   const Result<api::GuestView> guest = cluster.call(api::verbs::kGuest, name);
   TERCET_TRY(guest);
   if (!guest->awaits_review) return {};
-  const auto is_calm = [](const HeldCallsView& view) {
+  const auto is_calm = [&](const HeldCallsView& view) {
+    if (view.may_be_amid_a_job && !accepts_timers) return false;
     return view.awaits_review && (view.hold != "review" || !view.has_open_work);
   };
   const Result<HeldCallsView> view = await_gateway(
@@ -130,6 +135,13 @@ Result<> check_review_is_over(const client::Cluster& cluster, const std::string&
     return fail("{} still held: see `tercet calls {}`", counted(view->held, "call is", "calls are"),
                 name);
   if (is_calm(*view)) return {};
+  if (view->may_be_amid_a_job && !accepts_timers) {
+    return fail(
+        "{} may be amid a job: it waits for a timer, and may then repeat more of the original's "
+        "calls. "
+        "Review those as they come, or give --accept-timers if none can be a repeat",
+        name);
+  }
   return fail(
       "{} has not finished the work that it was restored with, and may make more calls: try again",
       name);

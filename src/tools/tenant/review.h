@@ -8,7 +8,8 @@
 namespace tercet::cli {
 
 // Fails if a fork has a call held, or is about to make one.
-Result<> check_review_is_over(const client::Cluster& cluster, const std::string& name);
+Result<> check_review_is_over(const client::Cluster& cluster, const std::string& name,
+                              bool accepts_timers);
 // These two return once the guest's gateway has heard.
 Result<> end_review(const client::Cluster& cluster, const std::string& name);
 Result<> accept_keys(const client::Cluster& cluster, const std::string& name);

@@ -49,11 +49,11 @@ Result<GuestSpec> spec_from(const api::BackupFile& backup, const GuestSpec& chos
   return spec;
 }
 
-Result<std::unique_ptr<replica::Replica>> start_replica(ByteView wasm, const GuestSpec& spec,
+Result<std::unique_ptr<replica::Replica>> start_replica(ByteView wasm, GuestSpec spec,
                                                         ByteView origin) {
-  if (const auto checked = controller::check_module(wasm, spec, origin); !checked) {
-    return fail("{}", checked.error().message);
-  }
+  const auto checked = controller::check_module(wasm, spec, origin);
+  if (!checked) return fail("{}", checked.error().message);
+  spec.program_size = checked->program_size;
   return replica::load_program(wasm).and_then(
       [&](const auto& program) { return replica::Replica::start(program, spec, origin); });
 }

@@ -8,6 +8,7 @@ int main(void) {
   tercet_event event;
   tercet_next(&event, TERCET_FOREVER);
   tercet_reply(event.id, 200, TERCET_TEXT(""), TERCET_TEXT(""));
+  if (getenv("DAWDLES")) tercet_next(&event, 4 * second);
   for (char payee = '1'; payee <= '2'; ++payee) {
     tercet_next(&event, 4 * second);
     tercet_call(TERCET_TEXT("POST"), tercet_string(getenv("BANK")), TERCET_TEXT(""),

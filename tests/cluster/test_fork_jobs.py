@@ -1,0 +1,10 @@
+"""A fork is not released while a job of its own may repeat the original's calls."""
+
+from test_restore_choices import ChoiceTest
+
+
+class ForkJobs(ChoiceTest):
+    def test_a_fork_that_rests_amid_a_job_is_released_only_when_that_has_ended(self):
+        self.assertEqual(self.fork_a_payroll(), ["1", "2"])
+        self.cluster.run("calls", "shop", "--release")
+        self.assertFalse(self.cluster.guest("shop")["awaits_review"])
