@@ -196,6 +196,8 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
   ++requests_;
   if (sequencer_.deposed()) return refuse(Verdict::kUnavailable, kMoved);
   if (may_lack_its_token(spec_, sent, arrival.token)) return refuse(Verdict::kUnavailable, kNotNow);
+  if (arrival.token != 0 && !accepts_token(spec_, arrival.token))
+    return refuse(Verdict::kUnavailable, kTokenHasChanged);
   const size_t size = input.request.body.size();
   if (size > max_body(spec_.format)) [[unlikely]] {
     const Answer refusal{.verdict = Verdict::kReplied, .reply = {.response = kBodyOverFormat}};

@@ -139,11 +139,6 @@ Route route_and_join(const Directory& directory, const Request& request,
 
 }  // namespace
 
-bool accepts_token(const GuestSpec& spec, uint64_t token) {
-  return spec.caller_token_hash.empty() || token == kSiblingToken ||
-         std::ranges::count(caller_token_hashes(spec), token, mark_of_token) > 0;
-}
-
 void Caller::operator()(const gateway::Answer& answer) const {
   switch (answer.verdict) {
     case Verdict::kReplied:

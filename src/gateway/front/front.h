@@ -38,10 +38,6 @@ class Directory {
   virtual bool is_healthy() const { return true; }
 };
 
-// Whether a request with this Arrival::token may call the guest. The gateway that read the request
-// may have had older settings, if it is cut off from etcd.
-bool accepts_token(const GuestSpec& spec, uint64_t token);
-
 // The client of one request. It can stand wherever a gateway::Respond is wanted.
 struct Caller {
   http::Responder responder;

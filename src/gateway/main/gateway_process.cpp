@@ -13,6 +13,7 @@
 #include "cluster/membership/store_proxy.h"
 #include "common/base/files.h"
 #include "common/exchange/file_order.h"
+#include "common/model/token_mark.h"
 #include "gateway/core/gateway.h"
 #include "gateway/front/file_ticket.h"
 #include "gateway/front/outbound_caller.h"
@@ -317,7 +318,7 @@ class GatewayRole final : public node::NodeRole {
                           route.format, route.version, route.spec->bandwidth_mib};
     };
     const auto accepts = [this](GuestId guest, uint64_t token) {
-      return front::accepts_token(*agent_->find(guest).spec, token);
+      return accepts_token(*agent_->find(guest).spec, token);
     };
     const auto set_watchful = [this](bool is_watchful) {
       vigil_.reset();

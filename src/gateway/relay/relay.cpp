@@ -100,10 +100,7 @@ bool Relay::dispatch(Errand& errand, const ClientInput& input) {
   }
   const uint64_t token = errand.arrival.token;
   if (token != kNewerToken && !handler_.accepts(errand.guest, token)) {
-    errand.respond(
-        {.verdict = Verdict::kUnavailable,
-         .reason =
-             "the guest's callers' token has changed, and this gateway has yet to hear of it"});
+    errand.respond({.verdict = Verdict::kUnavailable, .reason = kTokenHasChanged});
     return true;
   }
   if (owner->is_local) {
