@@ -156,6 +156,7 @@ class OwnCluster(WithABank):
         self.ann(*restore)
         self.assertEqual(self.call(), "200 shop")
 
+        self.ann("stop", "shop", "--backup=shop.backup", "--yes")
         self.start(hosts=3, tenant_call=self.bank.origin)
         self.assertRefused(self.ann(*restore, "--call-authority=ca.crt", check=False), f"--client-cert {self.bank.origin}=FILE")
         self.ann(*restore, "--call-authority=ca.crt", *self.certified)

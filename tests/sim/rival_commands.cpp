@@ -1,6 +1,7 @@
 #include "sim/rival_commands.h"
 
 #include "common/base/hash.h"
+#include "common/base/probe.h"
 #include "guest/replica/state_export.h"
 #include "sim/archive_stories.h"
 #include "sim/restores_story.h"
@@ -14,7 +15,8 @@ using controller::Controller;
 
 class RivalCommands {
  public:
-  RivalCommands(uint64_t seed, bool tracing) : run_(seed, tracing, draw_setup(seed)) {
+  RivalCommands(uint64_t seed, bool tracing)
+      : ends_with_a_fork_(has_a_fork(seed)), run_(seed, tracing, draw_setup(seed)) {
     run_.fleet.stop_recording();
   }
 
@@ -32,6 +34,7 @@ class RivalCommands {
     }
     shoppers_.order(5, 200ms);
     shoppers_.check(*listed(), Instant::max());
+    if (ends_with_a_fork_) fork();
     return run_.narration.fingerprint();
   }
 
@@ -39,6 +42,8 @@ class RivalCommands {
   static constexpr const char* kName = "tally1";
   // Whether it succeeded. Empty until it is answered, which it never is if its leader dies.
   using Answer = std::shared_ptr<std::optional<bool>>;
+
+  static bool has_a_fork(uint64_t seed) { return Random(seed * 43).percent(50); }
 
   static Simulation::Setup draw_setup(uint64_t seed) {
     Simulation::Setup setup = draw_setup_of_one_guest(seed);
@@ -48,6 +53,10 @@ class RivalCommands {
     setup.fleet.archivers = setup.fleet.controllers = 3;
     setup.fleet.archiver = draw_archiver_options(random);
     setup.spec.archive.value.holds_replies = random.percent(40);
+    if (has_a_fork(seed)) {
+      setup.spec.archive.value.retention = 1h;
+      setup.spec.allowed_calls = {"http://partner.test"};
+    }
     return setup;
   }
 
@@ -83,7 +92,8 @@ class RivalCommands {
                [=](Controller& leader, auto done) { leader.change_hold(kName, change, done); });
   }
 
-  Answer go_on_from(const Backup& file, const std::string& name) {
+  Answer go_on_from(const Backup& file, const std::string& name,
+                    RestoredAs as = RestoredAs::kMove) {
     controller::Deployment deployment{
         .spec = file.spec, .wasm = run_.module(), .origin = file.state};
     GuestSpec& spec = deployment.spec;
@@ -91,9 +101,10 @@ class RivalCommands {
     spec.seed.clear();
     spec.origin.clear();
     spec.inherited_key_seed = {to_hex(replica::key_seed_of_export(*file.state))};
-    spec.archive = {
-        {.holds_replies = spec.archive.value.holds_replies, .restored_as = RestoredAs::kMove}};
-    return ask("a move", [=](Controller& leader, auto done) { leader.deploy(deployment, done); });
+    spec.archive = {{.holds_replies = spec.archive.value.holds_replies, .restored_as = as}};
+    if (as == RestoredAs::kFork) spec.archive.value.hold = Hold::kReview;
+    return ask(as == RestoredAs::kFork ? "a fork" : "a move",
+               [=](Controller& leader, auto done) { leader.deploy(deployment, done); });
   }
 
   void insist(const char* what, const Task& attempt, const std::function<bool()>& is_done) {
@@ -122,12 +133,20 @@ class RivalCommands {
       calm = std::exchange(last, listed()) == listed() && is_whole ? calm + 1 : 0;
       return calm > 40;
     };
-    insist(
-        "a restore", [&] { listed() ? release() : void(restore({kName})); }, has_settled);
+    int tries = 0;
+    const auto mend = [&] {
+      if (listed()) return release();
+      // The archive refuses if the last guest of the name was stopped before it had started.
+      ++tries % 50 == 0 && forked_file_ ? go_on_from(*forked_file_, kName, RestoredAs::kFork)
+                                        : restore({kName});
+    };
+    insist("a restore", mend, has_settled);
   }
 
+  Hold hold() const { return run_.census.find(*listed())->spec.archive.value.hold; }
+
   void release() {
-    if (run_.census.find(*listed())->spec.archive.value.hold != Hold::kNone)
+    if (hold() != Hold::kNone && hold() != Hold::kReview)
       change_hold(controller::HoldChange::release());
   }
 
@@ -236,6 +255,51 @@ class RivalCommands {
     insist("a move", start_both, [&] { return listed().has_value(); });
   }
 
+  // Forks race with stops and continuations. Whichever guest is left, no repeat may charge again.
+  void fork() {
+    shoppers_.order(15, 1s);
+    const Backup file = back_up(run_, *listed());
+    const WallTime until = replica::time_of_export(*file.state);
+    shoppers_.order(15, 2s);
+    run_.pass(run_.random.spread(300ms, 3s));
+    Nemesis nemesis(run_);
+    for (uint64_t commands = run_.random.between(2, 5); commands > 0; --commands) {
+      if (run_.random.percent(40)) stop();
+      run_.pass(run_.random.spread(100us, 1s));
+      run_.random.percent(60) ? restore({.name = kName, .replace = true, .until = until})
+                              : go_on_from(forked_file_.emplace(file), kName, RestoredAs::kFork);
+      disturb(nemesis);
+    }
+    // Once before the review, and once after it.
+    for (int times = 0; times < 2; ++times) {
+      if (run_.random.percent(60)) race(nemesis);
+      nemesis.heal();
+      bring_back();
+      review();
+      shoppers_.repeat_all();
+      run_.pass(3s);
+      // An archiver whose calendar is fast ends open calls as unknown.
+      wrong_calendar_.empty() ? shoppers_.check_fork() : shoppers_.await_answers();
+    }
+  }
+
+  void review() {
+    if (hold() != Hold::kReview) return;
+    const GuestId fork = *listed();
+    const auto is_calm = std::make_shared<bool>(false);
+    run_.await("the review to end", 90s, [&] {
+      if (GatewayNode* node =
+              run_.fleet.named(run_.census.find(fork)->assignment.gateway.value).gateway())
+        node->process.loop.defer([=, this] { *is_calm = shoppers_.review(node->gateway(), fork); });
+      return *is_calm;
+    });
+    TERCET_PROBE("story: reviewed a fork that had rivals");
+    insist(
+        "a release", [&] { change_hold(controller::HoldChange::release()); },
+        [&] { return hold() == Hold::kNone; });
+  }
+
+  const bool ends_with_a_fork_;
   Simulation run_;
   Shoppers shoppers_{run_};
   const std::vector<Machine*> archivers_ = run_.fleet.with_role(Role::kArchiver);
@@ -243,6 +307,7 @@ class RivalCommands {
   FakeDisk::Image old_disk_;
   std::string wrong_calendar_;  // Of one machine at most.
   std::optional<Backup> spent_file_;
+  std::optional<Backup> forked_file_;
 };
 
 }  // namespace

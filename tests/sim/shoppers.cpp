@@ -41,6 +41,7 @@ Shoppers::Order& Shoppers::order_of(const Call& call) {
 
 void Shoppers::repeat_all() {
   for (Order& order : orders_) {
+    if (order.only_of) continue;  // A question of check().
     order.asks_saved = false;
     if (std::exchange(order.confirmed, std::nullopt)) attempt(order);
   }
@@ -58,13 +59,18 @@ bool Shoppers::review(gateway::Gateway& gateway, GuestId fork) {
   return status.hold == Hold::kReview && status.calls.empty() && !status.has_open_work;
 }
 
-void Shoppers::check_fork() {
+void Shoppers::await_answers() {
   run_.await("every order to be answered", 90s, [&] {
     return std::ranges::all_of(
         orders_, [](const Order& order) { return order.confirmed || order.is_in_doubt; });
   });
+}
+
+void Shoppers::check_fork() {
+  await_answers();
   for (const Order& order : orders_) {
-    if (order.order.action == kTallyCall && order.confirmed && !order.charged_under)
+    if (order.order.action == kTallyCall && !order.only_of && order.confirmed &&
+        !order.charged_under)
       run_.narration.violation("order {:x} is confirmed, and was never charged", order.order.token);
   }
 }

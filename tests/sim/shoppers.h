@@ -27,6 +27,8 @@ class Shoppers {
   // Decides the calls that are held. True once the fork may be released.
   bool review(gateway::Gateway& gateway, GuestId fork);
   // Each order must have had its reply, or else be refused as one that the original may have taken.
+  void await_answers();
+  // The same, and no call may have ended as unknown without being sent.
   void check_fork();
 
  private:

@@ -617,6 +617,7 @@ void GuestFrontend::place_call(const Output& call) {
   const ClockSetting* clocks = sequencer_.clock_setting();
   if (is_predecessors(call) && clocks &&
       clocks->calendar(sequencer_.clock().anchor(loop_.now())) > spec_.born + kLatestResending) {
+    TERCET_PROBE("calls: a continuation started too late to send one again");
     return calls_.answer(call.id, {.body = "the outcome is unknown: the call may have been sent "
                                            "before a restore, too long ago to be repeated"});
   }
