@@ -14,8 +14,5 @@ These are for open bugs of [the README](../README.md#known-issues). Each is only
 | A deployment before a rebuild, with no controller's disk | A host that is turned away writes a key before it exits, and `Rebuilder::is_needed` reads it. |
 | A stale ledger serves until a witness is up | After all seats have restarted, hold the epoch until each archiver has published what it remembers. |
 | K3 | Build a seat from an archiver. |
-| `unused-key-is-perhaps-carried-out` | A second queue of fingerprints in `KeyHistory`, for UUIDv7s. |
-| `siblings-reads-evict-clients-replies` | A short queue of its own for replies under keys that Tercet made. |
 | `new-namesake-takes-a-siblings-call-again`, under wrong calendars | Log the callee's id before the first sending. |
-| `held-call-charges-a-cancelled-order`, after slips or in debt | `HeldSpans::add_standing_wait`, once the ends of those holds are shown not to depend on a host. |
 | `rewritten-ledger-stops-all-its-hosts`, on archivers and suppliers | Give archivers a `ColdBudget`. Restart a copy from the newest version when its supplier is full. |

@@ -86,6 +86,8 @@ constexpr Rule frees_keys{Format::kFourth};
 constexpr Rule frees_keys_by_own_header{Format::kFifth};
 // And a repeat under a key that can be guessed needs its first try's signatures.
 constexpr Rule compares_signatures{Format::kFifth};
+// UUIDv7s and siblings' reads have queues of their own: see KeyTable.
+constexpr Rule queues_keys_by_kind{Format::kFifth};
 // A body may pass 1 MiB: see large_body.h. It goes by the format of the guest's settings.
 constexpr Rule allows_large_bodies{Format::kFourth};
 // Likewise, an input may be a FileOrder.

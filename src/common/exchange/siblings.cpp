@@ -32,4 +32,15 @@ std::string as_uuid7(const Digest& stamped_key) {
                      high & 0xfff, 0x8000 | (low >> 48 & 0x3fff), low & 0xffff'ffff'ffff);
 }
 
+bool is_a_siblings_read(const Request& request) {
+  if (request.method != "GET" && request.method != "HEAD") return false;
+  bool names_a_caller = false;
+  for (ByteView rest = request.headers; !rest.empty(); header_lines::take_until(rest, '\n')) {
+    const ByteView name = header_lines::take_until(rest, ':');
+    if (header_lines::is_named(name, "idempotency-key")) return false;
+    names_a_caller |= header_lines::is_named(name, kCallerHeader);
+  }
+  return names_a_caller;
+}
+
 }  // namespace tercet

@@ -5,9 +5,13 @@
 #include <string>
 
 #include "common/base/hash.h"
+#include "common/exchange/exchange.h"
 #include "common/exchange/key_stamp.h"
 
 namespace tercet {
+
+// Names the calling guest. A gateway takes it off every other request.
+constexpr ByteView kCallerHeader = "tercet-caller";
 
 // The NAME, in lower case, if that is such a URL or origin.
 std::optional<std::string> sibling_in(ByteView url);
@@ -16,5 +20,8 @@ std::optional<std::string> sibling_in(ByteView url);
 // replicas put the time into it, so that every gateway sends the same.
 Digest stamped(Digest key, Stamp stamp);
 std::string as_uuid7(const Digest& stamped_key);
+
+// Whether it is a sibling's GET or HEAD, to which the caller gave no key of its own.
+bool is_a_siblings_read(const Request& request);
 
 }  // namespace tercet

@@ -12,13 +12,11 @@
 #include <functional>
 #include <list>
 
+#include "common/exchange/siblings.h"
 #include "gateway/core/options.h"
 #include "gateway/front/call_turns.h"
 
 namespace tercet::front {
-
-// Names the calling guest. A gateway takes it off every other request.
-constexpr ByteView kCallerHeader = "tercet-caller";
 
 class SiblingCalls {
  public:

@@ -5,8 +5,9 @@
 
 namespace tercet::replica {
 
-ByteQueue::ByteQueue(memory::PagedMemory& memory, State state)
-    : memory_(memory), state_(std::move(state)) {
+ByteQueue::ByteQueue(memory::PagedMemory& memory, State state, ByteQueue* partner)
+    : memory_(memory), state_(std::move(state)), partner_(partner) {
+  if (partner) partner->partner_ = this;
   cover_blocks();
 }
 
@@ -64,15 +65,20 @@ void ByteQueue::add_to(memory::WorkingSet::Builder& set) const {
 }
 
 void ByteQueue::add_block() {
-  if (state_.spare_blocks.empty()) {
-    state_.blocks.push_back(state_.blocks.size());
+  auto& spare = (state_.spare_blocks.empty() && partner_ ? partner_->state_ : state_).spare_blocks;
+  if (spare.empty()) {
+    state_.blocks.push_back(shared_memory_in_use() / kBlockSize);
     cover_blocks();
   } else {
-    state_.blocks.push_back(state_.spare_blocks.back());
-    state_.spare_blocks.pop_back();
+    state_.blocks.push_back(spare.back());
+    spare.pop_back();
   }
 }
 
-void ByteQueue::cover_blocks() { memory_.grow_to(memory_in_use(state_)); }
+void ByteQueue::cover_blocks() { memory_.grow_to(shared_memory_in_use()); }
+
+size_t ByteQueue::shared_memory_in_use() const {
+  return memory_in_use(state_) + (partner_ ? memory_in_use(partner_->state_) : 0);
+}
 
 }  // namespace tercet::replica

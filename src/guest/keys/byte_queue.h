@@ -23,14 +23,16 @@ class ByteQueue {
     TERCET_FIELDS(begin, end, blocks, spare_blocks)
   };
 
-  // The capacity that a memory needs for a queue of `size` bytes.
-  static constexpr size_t memory_for(size_t size) { return size + 2 * kBlockSize; }
+  // The capacity that a memory needs for two partners that hold `size` bytes between them.
+  static constexpr size_t memory_for(size_t size) { return size + 4 * kBlockSize; }
 
   static size_t memory_in_use(const State& state) {
     return (state.blocks.size() + state.spare_blocks.size()) * kBlockSize;
   }
 
-  ByteQueue(memory::PagedMemory& memory, State state);
+  // If there is a `partner`, the two share `memory`, and reuse each other's blocks.
+  ByteQueue(memory::PagedMemory& memory, State state, ByteQueue* partner = nullptr);
+  ByteQueue(const ByteQueue&) = delete;
 
   uint64_t begin() const { return state_.begin; }
   uint64_t end() const { return state_.end; }
@@ -66,6 +68,7 @@ class ByteQueue {
   [[gnu::noinline]] void add_block();
   [[gnu::noinline]] void drop_blocks(size_t count);
   void cover_blocks();
+  size_t shared_memory_in_use() const;
   size_t block_index(uint64_t position) const {
     return position / kBlockSize - begin() / kBlockSize;
   }
@@ -75,6 +78,7 @@ class ByteQueue {
 
   memory::PagedMemory& memory_;
   State state_;
+  ByteQueue* partner_;
 };
 
 }  // namespace tercet::replica

@@ -22,6 +22,10 @@ struct Key {
   uint64_t credentials = 0;
   Stamp stamp = kNoStamp;
 
+  // In place of that sum, for another guest's GET or HEAD under a key that Tercet made for it.
+  // Nobody else can bring such a key.
+  static constexpr uint64_t kOfASiblingsRead = 1;
+
   TERCET_FIELDS(name, fingerprint, credentials, stamp)
 };
 

@@ -47,12 +47,15 @@ size_t KeyHistory::memory_for(const GuestSpec& spec) {
 }
 
 KeyHistory::KeyHistory(const GuestSpec& spec, memory::PagedMemory& memory,
-                       memory::PagedMemory& of_cold_pages, State state)
-    : limit_(limit_in_memory(spec)),
+                       memory::PagedMemory& of_cold_pages, State state,
+                       KeyHistory* of_ordinary_keys)
+    : is_for_uuids_(of_ordinary_keys != nullptr),
+      limit_(limit_in_memory(spec)),
       replies_limit_(spec.key_limit),
       uuid_runs_(state.uuid_runs.value),
       lifetime_(spec.key_lifetime),
-      fingerprints_(memory, std::move(state.fingerprints)),
+      fingerprints_(memory, std::move(state.fingerprints),
+                    is_for_uuids_ ? &of_ordinary_keys->fingerprints_ : nullptr),
       runs_(std::move(state.runs)),
       newest_stamp_(state.newest_stamp),
       of_cold_pages_(of_cold_pages) {
@@ -60,7 +63,7 @@ KeyHistory::KeyHistory(const GuestSpec& spec, memory::PagedMemory& memory,
               sizeof index_secret_);
 
   if (!runs_.empty()) rebuild_index();
-  if (state.cold.value || keeps_keys_on_disk(spec.key_history))
+  if (state.cold.value || (!is_for_uuids_ && keeps_keys_on_disk(spec.key_history)))
     open_cold(state.cold.value.value_or(ColdKeys::State{}));
 }
 
@@ -120,7 +123,7 @@ void KeyHistory::recount() {
 void KeyHistory::set_limits(const GuestSpec& spec, StampSpans& forgotten) {
   lifetime_ = spec.key_lifetime;
   replies_limit_ = spec.key_limit;
-  if (!cold_ && keeps_keys_on_disk(spec.key_history)) open_cold({});
+  if (!cold_ && !is_for_uuids_ && keeps_keys_on_disk(spec.key_history)) open_cold({});
   if (limit_in_memory(spec) == limit_) return;
   limit_ = limit_in_memory(spec);
   make_room(0, forgotten);
@@ -249,6 +252,17 @@ void KeyHistory::make_room(size_t count, StampSpans& forgotten) {
     const size_t excess = window().size() + count - limit_;
     drop_oldest(std::min<size_t>(runs_.front().count, excess), forgotten);
   }
+}
+
+bool KeyHistory::fit_beside(KeyHistory& of_ordinary_keys, StampSpans& forgotten, size_t more) {
+  const auto both = [&] { return window().size() + of_ordinary_keys.window().size() + more; };
+  while ((!runs_.empty() || (more > 0 && of_ordinary_keys.uuid_runs_ > 0)) &&
+         both() > most_keys(limit_)) {
+    // Format 4 may have left some there.
+    KeyHistory& oldest = of_ordinary_keys.uuid_runs_ > 0 ? of_ordinary_keys : *this;
+    oldest.drop_oldest(std::min<size_t>(oldest.runs_.front().count, both() - limit_), forgotten);
+  }
+  return both() <= most_keys(limit_);
 }
 
 void KeyHistory::drop_oldest(uint32_t count, StampSpans& forgotten) {

@@ -10,8 +10,9 @@
 // so it is no part of the state, and is rebuilt with the replica.
 //
 // From format 4 on, only UUIDv7s are dropped to make room, since their stamps still refuse their
-// repeats. They must then be at the queue's front. So while it holds any ordinary key (see
-// key_table.h), a UUIDv7 does not enter it, and leaves only its stamp at once.
+// repeats. They must then be at the queue's front. So from format 5 on they have a history of their
+// own: see KeyTable. In format 4, a UUIDv7 does not enter one that holds any ordinary key, and
+// leaves only its stamp at once.
 //
 // Under a limit that is kept on disk, ordinary keys go on from here to ColdKeys.
 //
@@ -61,9 +62,10 @@ class KeyHistory {
   // The capacity that its memory needs.
   static size_t memory_for(const GuestSpec& spec);
 
-  // The memories must outlive it, and hold the pages that go with `state`.
+  // The memories must outlive it, and hold the pages that go with `state`. If there is an
+  // `of_ordinary_keys`, this one is for UUIDv7s, and shares `memory` with that.
   KeyHistory(const GuestSpec& spec, memory::PagedMemory& memory, memory::PagedMemory& of_cold_pages,
-             State state);
+             State state, KeyHistory* of_ordinary_keys = nullptr);
   State state() const {
     return {fingerprints_.state(),
             runs_,
@@ -97,6 +99,10 @@ class KeyHistory {
     drop_oldest(runs_.front().count, forgotten);
     return true;
   }
+
+  // Drops the oldest UUIDv7s of either, until both together are within the limit, with room for
+  // `more`. False if ordinary keys leave none.
+  bool fit_beside(KeyHistory& of_ordinary_keys, StampSpans& forgotten, size_t more = 0);
 
   Finding find(const Key& key, Duration now) const {
     const Finding finding = may_hold(key) ? search(key, now) : Finding::kUnknown;
@@ -149,6 +155,7 @@ class KeyHistory {
     next_index_ = {};
   }
 
+  const bool is_for_uuids_;
   uint32_t limit_;
   uint32_t replies_limit_;  // The key table's. All of its keys may come here too.
   bool keeps_ordinary_keys_ = false;

@@ -1,10 +1,9 @@
 #include "guest/keys/key_table.h"
 
 #include <algorithm>
-#include <cstring>
 #include <limits>
 
-#include <bit>
+#include "common/base/format_rules.h"
 #include "common/exchange/large_body.h"
 #include "common/spec/replica_memory.h"
 
@@ -20,57 +19,77 @@ KeyTable::KeyTable(const GuestSpec& spec, Format format, const Memories& memorie
       count_limit_(spec.key_limit),
       byte_limit_(ReplicaMemory(spec).key_records),
       ordinary_limit_(size_t{spec.key_limit} + spec.key_history),
-      records_(*memories.keys, std::move(state.records)),
-      count_(state.count),
+      replies_(spec, *memories.keys, std::move(state.replies)),
+      reads_(spec, *memories.keys, std::move(state.reads.value), &replies_),
       history_(spec, *memories.key_history, *memories.files, std::move(state.history)),
+      uuids_(spec, *memories.key_history, *memories.files, std::move(state.uuids.value), &history_),
       forgotten_(state.forgotten),
-      index_(count_),
       inherited_seed_(std::move(state.inherited_seed)),
       restored_at_(state.restored_at),
       knows_its_past_(spec.archive.value.knows_its_past()),
       arrivals_(state.arrivals.begin(), state.arrivals.end()) {
-  std::memcpy(&index_secret_, derive_secret(spec.seed, "key index").data(), sizeof index_secret_);
   static_assert(kMaxLargeMessage <= ReplicaMemory::least_key_records(Format::kFourth));
   static_assert(KeyIndex::kBytesPerKey <= ReplicaMemory::kIndexBytesPerKey);
   TERCET_CHECK(byte_limit_ <= std::numeric_limits<KeyIndex::Place>::max());
   set_format(format);
-  if (count_ > 0) oldest_ = record_at(records_.begin());
-  index_all();
 }
 
-void KeyTable::index_all() {
-  ordinary_records_ = token_records_ = large_records_ = 0;
-  for (uint64_t position = records_.begin(); position < records_.end();) {
-    const Record record = record_at(position);
-    index(record.key.name, position);
-    count_in(record, 1);
-    position += sizeof record + record.response_size;
+KeyTable::State KeyTable::state() const {
+  return {replies_.state(),
+          history_.state(),
+          forgotten_.state(),
+          clocks_,
+          inherited_seed_,
+          restored_at_,
+          {arrivals_.begin(), arrivals_.end()},
+          {reads_.state()},
+          {uuids_.state()}};
+}
+
+size_t KeyTable::State::memory_in_use() const {
+  return ByteQueue::memory_in_use(replies.records) + ByteQueue::memory_in_use(reads.value.records);
+}
+
+size_t KeyTable::State::history_in_use() const {
+  return ByteQueue::memory_in_use(history.fingerprints) +
+         ByteQueue::memory_in_use(uuids.value.fingerprints);
+}
+
+void KeyTable::set_format(Format format) {
+  has_side_queues_ = format_rules::queues_keys_by_kind(format);
+  history_.set_format(format);
+  uuids_.set_format(format);
+}
+
+std::optional<KeyTable::Record> KeyTable::find_record(const Digest& name, Remembered& found) const {
+  for (const ReplyQueue* queue : {&replies_, &reads_}) {
+    if (const auto position = queue->empty() ? std::nullopt : queue->find(name)) {
+      const Record record = queue->record_at(*position);
+      found = {record.key, queue, *position};
+      return record;
+    }
   }
+  return std::nullopt;
+}
+
+KeyHistory::Finding KeyTable::find_in_history(const Key& key, VirtualTime now) const {
+  const Duration measured = measured_for_judging(now);
+  const KeyHistory::Finding finding = history_.find(key, measured);
+  return goes_to_uuids(key) ? std::max(finding, uuids_.find(key, measured)) : finding;
 }
 
 size_t KeyTable::find_large_reply(const Key& key) const {
-  const auto place = place_of(key.name);
-  const size_t size = place ? record_at(position_of(*place)).response_size : 0;
-  return is_large(size) ? size : 0;
-}
-
-void KeyTable::count_in(const Record& record, int change) {
-  if (is_large(record.response_size)) large_records_ += change;
-  if (record.response_size == 0) {
-    token_records_ += change;
-  } else if (record.key.stamp == kNoStamp) {
-    ordinary_records_ += change;
-  }
+  Remembered found;
+  const auto record = find_record(key.name, found);
+  return record && is_large(record->response_size) ? record->response_size : 0;
 }
 
 KeyTable::Finding KeyTable::find(const Key& key, VirtualTime now, Remembered& first) const {
-  if (const auto place = place_of(key.name)) {
-    const Record record = record_at(position_of(*place));
-    if (has_expired(record, now)) return key.stamp == kNoStamp ? Finding::kNew : Finding::kTooOld;
-    first = {record.key, position_of(*place)};
+  if (const auto record = find_record(key.name, first)) {
+    if (has_expired(*record, now)) return key.stamp == kNoStamp ? Finding::kNew : Finding::kTooOld;
     return Finding::kUsed;
   }
-  const KeyHistory::Finding past = history_.find(key, measured_for_judging(now));
+  const KeyHistory::Finding past = find_in_history(key, now);
   if (past == KeyHistory::Finding::kKnown) return Finding::kTooOld;
   const bool is_forgotten = key.stamp != kNoStamp && (past == KeyHistory::Finding::kExpired ||
                                                       forgotten_.contains(key, stamp_at(now)));
@@ -125,48 +144,50 @@ void KeyTable::set_limits(const GuestSpec& spec, VirtualTime now) {
   byte_limit_ = ReplicaMemory(spec).key_records;
   ordinary_limit_ = size_t{spec.key_limit} + spec.key_history;
   history_.set_limits(spec, forgotten_.stamps());
+  uuids_.set_limits(spec, forgotten_.stamps());
+  uuids_.fit_beside(history_, forgotten_.stamps());
   // So that a shorter lifetime makes room at once.
   while (history_.keeps_ordinary_keys() && ordinary_keys() > 0 && forget_expired(now)) {
   }
   if (!shrinks) return;
-  while (counted_records() > count_limit_ || records_.size() > byte_limit_) forget_oldest(now);
-  records_.discard_spare_blocks();
-  index_ = KeyIndex(count_);
-  index_all();
-}
-
-Bytes KeyTable::reply_of(const Remembered& first) const {
-  Bytes response(record_at(first.position).response_size, '\0');
-  records_.read(first.position + sizeof(Record), response.data(), response.size());
-  return response;
+  while (counted_records() > count_limit_ || bytes() > byte_limit_)
+    forget_oldest(next_to_make_room(0), now);
+  replies_.shrink();
+  reads_.shrink();
 }
 
 bool KeyTable::has(const Key& key, VirtualTime now) const {
-  if (const auto place = place_of(key.name))
-    return key.stamp != kNoStamp || !has_expired(record_at(position_of(*place)), now);
-  return history_.find(key, measured_for_judging(now)) == KeyHistory::Finding::kKnown ||
-         forgotten_.lists(key);
+  Remembered found;
+  if (const auto record = find_record(key.name, found))
+    return key.stamp != kNoStamp || !has_expired(*record, now);
+  return find_in_history(key, now) == KeyHistory::Finding::kKnown || forgotten_.lists(key);
 }
 
 void KeyTable::remember(const Key& key, VirtualTime now, ByteView response) {
   const Record record{key, clocks_.measured(now), response.size()};
-  const auto takes_a_place = [&] { return !response.empty() || token_records_ >= kFreeTokens; };
+  const bool is_read = goes_to_uuids(key) && key.credentials == Key::kOfASiblingsRead;
+  const auto takes_a_place = [&] { return !response.empty() || replies_.tokens() >= kFreeTokens; };
   while ((counted_records() >= count_limit_ && takes_a_place()) ||
-         records_.size() + sizeof record + response.size() > byte_limit_) {
-    forget_oldest(now);
+         bytes() + record.size() > byte_limit_) {
+    forget_oldest(next_to_make_room(is_read ? record.size() : 0), now);
   }
   // Two for one clears expired keys away in time, without a stall after a long idle spell.
-  for (int i = 0; i < 2 && count_ > 0 && has_expired(oldest_, now); ++i) forget_oldest(now);
+  for (ReplyQueue* queue : {&replies_, &reads_}) {
+    for (int i = 0; i < 2 && has_any_expired(*queue, now); ++i) forget_oldest(*queue, now);
+  }
   history_.expire(measured_for_judging(now), forgotten_.stamps());
-  append(record, response);
+  uuids_.expire(measured_for_judging(now), forgotten_.stamps());
+  (is_read ? reads_ : replies_).append(record, response);
 }
 
-void KeyTable::append(const Record& record, ByteView response) {
-  index(record.key.name, records_.end());
-  count_in(record, 1);
-  records_.append(&record, sizeof record);
-  records_.append(response.data(), response.size());
-  if (count_++ == 0) oldest_ = record;
+// The queue that has the oldest record, unless newer reads have filled half of the room behind a
+// read. `new_read` is the size of one that is about to join those, or zero.
+ReplyQueue& KeyTable::next_to_make_room(size_t new_read) {
+  if (reads_.empty()) return replies_;
+  if (replies_.empty() || reads_.oldest().answered <= replies_.oldest().answered) return reads_;
+  const size_t newer_count = reads_.count() - (new_read > 0 ? 0 : 1);
+  const size_t newer_bytes = reads_.bytes() - reads_.oldest().size() + new_read;
+  return 2 * newer_count >= count_limit_ || 2 * newer_bytes >= byte_limit_ ? reads_ : replies_;
 }
 
 bool KeyTable::make_room_for_ordinary_key(VirtualTime now) {
@@ -179,8 +200,8 @@ bool KeyTable::make_room_for_ordinary_key(VirtualTime now) {
 // The oldest run or record. False if none has expired.
 bool KeyTable::forget_expired(VirtualTime now) {
   if (history_.expire(measured_for_judging(now), forgotten_.stamps())) return true;
-  if (count_ == 0 || !has_expired(oldest_, now)) return false;
-  forget_oldest(now);
+  if (!has_any_expired(replies_, now)) return false;
+  forget_oldest(replies_, now);
   return true;
 }
 
@@ -190,14 +211,9 @@ bool KeyTable::is_token(const Key& key, ByteView response) {
 }
 
 bool KeyTable::renew_token(uint64_t token) {
-  const auto place = place_of_token(token);
-  if (!place) return false;
-  static_assert(std::endian::native == std::endian::little && offsetof(Record, key) == 0);
-  const uint64_t position = position_of(*place);
-  if (record_at(position).key.fingerprint == kTurnsOfAToken) return true;
-  records_.overwrite(position + offsetof(Key, fingerprint), kTurnsOfAToken);
-  oldest_ = record_at(records_.begin());
-  return true;
+  const auto position = position_of_token(token);
+  if (position) replies_.set_turns(*position, kTurnsOfAToken);
+  return position.has_value();
 }
 
 void KeyTable::add_token(uint64_t token, VirtualTime now) {
@@ -206,45 +222,57 @@ void KeyTable::add_token(uint64_t token, VirtualTime now) {
 }
 
 void KeyTable::prefetch(const Key& key) const {
-  index_.prefetch(scatter(key.name));
+  replies_.prefetch_for_append(key.name);
   history_.prefetch_for_find(key);
-  if (counted_records() == count_limit_) {
-    index_.prefetch(scatter(oldest_.key.name));
-    history_.prefetch_for_add(oldest_.key);
-    records_.prefetch(records_.begin() + sizeof oldest_ + oldest_.response_size);
-  }
-  records_.prefetch(records_.end());
+  if (counted_records() != count_limit_ || replies_.empty()) return;
+  replies_.prefetch_for_drop();
+  const Key& oldest = replies_.oldest().key;
+  (goes_to_uuids(oldest) ? uuids_ : history_).prefetch_for_add(oldest);
 }
 
 std::vector<uint64_t> KeyTable::oldest_credentials(size_t most) const {
   std::vector<uint64_t> credentials;
-  for (uint64_t at = records_.begin(); at < records_.end() && credentials.size() < most;) {
-    const Record record = record_at(at);
+  replies_.for_each([&](const Record& record, uint64_t) {
     credentials.push_back(record.key.credentials);
-    at += sizeof record + record.response_size;
-  }
+    return credentials.size() < most;
+  });
   return credentials;
 }
 
 void KeyTable::for_each(VirtualTime now, bool consuming,
                         const std::function<void(const Key&, Duration, Bytes)>& visit) const {
-  for (uint64_t position = records_.begin(); position < records_.end();) {
-    const Record record = record_at(position);
-    Bytes response(record.response_size, '\0');
-    records_.read(position + sizeof record, response.data(), response.size());
-    const uint64_t start = std::exchange(position, position + sizeof record + response.size());
-    if (consuming) records_.discard(start, position);
-    visit(record.key, age_of(record, now), std::move(response));
+  for (const ReplyQueue* queue : {&replies_, &reads_}) {
+    queue->for_each(
+        [&](const Record& record, uint64_t position) {
+          visit(record.key, age_of(record, now), queue->response_at(position));
+          return true;
+        },
+        consuming);
   }
 }
 
-void KeyTable::for_each_run(VirtualTime now,
-                            const std::function<void(KeyHistory::Run, Bytes, bool)>& visit) const {
-  history_.for_each([&](KeyHistory::Run run, Bytes fingerprints, bool only_uuids) {
-    run.first_answered -= measured_for_judging(now);
-    run.last_answered -= measured_for_judging(now);
-    visit(std::move(run), std::move(fingerprints), only_uuids);
-  });
+void KeyTable::for_each_run(
+    VirtualTime now, const std::function<void(KeyHistory::Run, Bytes, RunKind)>& visit) const {
+  for (const KeyHistory* history : {&history_, &uuids_}) {
+    const RunKind of_uuids = history == &uuids_ ? RunKind::kUuids : RunKind::kUuidsOfFormat4;
+    history->for_each([&](KeyHistory::Run run, Bytes fingerprints, bool only_uuids) {
+      run.first_answered -= measured_for_judging(now);
+      run.last_answered -= measured_for_judging(now);
+      visit(std::move(run), std::move(fingerprints), only_uuids ? of_uuids : RunKind::kAnyKeys);
+    });
+  }
+}
+
+void KeyTable::inherit_run(const KeyHistory::Run& run, ByteView fingerprints, RunKind kind) {
+  const bool has_room =
+      has_side_queues_ && uuids_.fit_beside(history_, forgotten_.stamps(), run.count);
+  if (kind != RunKind::kUuids || !has_side_queues_) {
+    history_.import_run(run, fingerprints, kind != RunKind::kAnyKeys, forgotten_.stamps());
+  } else if (has_room) {
+    uuids_.import_run(run, fingerprints, /*only_uuids=*/true, forgotten_.stamps());
+  } else {
+    forgotten_.stamps().add_all(run.stamps);
+  }
 }
 
 std::optional<ColdKeys::State> KeyTable::export_cold(VirtualTime now) const {
@@ -261,37 +289,6 @@ std::optional<ColdKeys::State> KeyTable::export_cold(VirtualTime now) const {
 void KeyTable::inherit(Bytes seed, const ForgottenKeys::State& forgotten) {
   inherited_seed_ = std::move(seed);
   forgotten_.add_all(forgotten);
-}
-
-// A tenant who has a backup can choose names. It cannot choose where they fall in the index, since
-// that goes by the guest's own seed, which no backup holds.
-Digest KeyTable::scatter(const Digest& name) const {
-  const uint64_t folded = scatter_name(name, index_secret_);
-  return {folded, folded >> 32};
-}
-
-// A place is the low bits of a position. They are enough, since the records are under 4 GiB.
-uint64_t KeyTable::position_of(KeyIndex::Place place) const {
-  return records_.begin() + static_cast<KeyIndex::Place>(place - records_.begin());
-}
-
-std::optional<KeyIndex::Place> KeyTable::place_of(const Digest& name) const {
-  return index_.find(scatter(name), [&](KeyIndex::Place place) {
-    return record_at(position_of(place)).key.name == name;
-  });
-}
-
-void KeyTable::index(const Digest& name, uint64_t position) {
-  // A key that has expired may be used again while its first record is still here.
-  if (const auto earlier = place_of(name)) index_.erase(scatter(name), *earlier);
-  index_.insert(scatter(name), static_cast<KeyIndex::Place>(position));
-}
-
-KeyTable::Record KeyTable::record_at(uint64_t position) const {
-  static_assert(std::has_unique_object_representations_v<Record>);
-  Record record;
-  records_.read(position, &record, sizeof record);
-  return record;
 }
 
 Duration KeyTable::measured_for_judging(VirtualTime now) const {
@@ -311,26 +308,30 @@ Stamp KeyTable::stamp_at(VirtualTime time) const {
   return clocks_.calendar(time).time_since_epoch() / 1ms;
 }
 
-void KeyTable::forget_oldest(VirtualTime now) {
-  index_.erase(scatter(oldest_.key.name), static_cast<KeyIndex::Place>(records_.begin()));
+void KeyTable::add_to_history(const Record& record) {
+  StampSpans& stamps = forgotten_.stamps();
+  const bool has_room = has_side_queues_ && uuids_.fit_beside(history_, stamps, 1);
+  if (!goes_to_uuids(record.key)) return history_.add(record.key, record.answered, stamps);
+  has_room ? uuids_.add(record.key, record.answered, stamps) : stamps.add(record.key.stamp);
+}
+
+void KeyTable::forget_oldest(ReplyQueue& queue, VirtualTime now) {
+  Record dropped = queue.oldest();
+  queue.drop_oldest();
   // A stamp from a fast clock must not go into the history. It might still be ahead when its run is
   // dropped, and would then keep fresh keys out.
-  const Key& key = oldest_.key;
-  const Duration true_age = clocks_.measured(now) - oldest_.answered;
+  const Key& key = dropped.key;
+  const Duration true_age = clocks_.measured(now) - dropped.answered;
   const Stamp harmless = key.stamp == kNoStamp ? kNoStamp : stamp_at(now - true_age / 2);
-  if (oldest_.response_size > 0 && key.stamp <= harmless && !has_expired(oldest_, now)) {
-    history_.add(key, oldest_.answered, forgotten_.stamps());
+  if (dropped.response_size > 0 && key.stamp <= harmless && !has_expired(dropped, now)) {
+    add_to_history(dropped);
   } else if (key.stamp != kNoStamp) {
     forgotten_.add(key, harmless);
   }
-  Record dropped = oldest_;
-  count_in(dropped, -1);
-  records_.drop(sizeof dropped + dropped.response_size);
-  if (--count_ > 0) oldest_ = record_at(records_.begin());
   if (dropped.response_size > 0 || dropped.key.fingerprint == 0) return;
   --dropped.key.fingerprint;
   dropped.answered = clocks_.measured(now);
-  append(dropped, {});
+  queue.append(dropped, {});
 }
 
 }  // namespace tercet::replica

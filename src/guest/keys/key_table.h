@@ -9,8 +9,11 @@
 // forgotten, it goes to the back instead, until it has done so twice without being used. So it
 // outlives the replies that it could open, and needs no bound of its own.
 //
-// The records are replicated state. The index over them is not: it is written all over, which would
-// make every delta as large as the table, so it is rebuilt after a restore instead.
+// Two kinds of key must not push others out, and so have queues of their own, within the same
+// limits:
+//  - Replies to siblings' reads, which no client asked to have kept. Where they take over half of
+//    the room, they go first.
+//  - In the history, UUIDv7s. They have the room that ordinary keys leave free.
 #pragma once
 
 #include <deque>
@@ -20,12 +23,11 @@
 
 #include "common/model/clock_setting.h"
 #include "common/spec/spec.h"
-#include "guest/keys/byte_queue.h"
 #include "guest/keys/forgotten_keys.h"
 #include "guest/keys/key.h"
 #include "guest/keys/key_history.h"
-#include "guest/keys/key_index.h"
 #include "guest/keys/memories.h"
+#include "guest/keys/reply_queue.h"
 
 namespace tercet::replica {
 
@@ -41,23 +43,30 @@ class KeyTable {
   };
 
   struct State {
-    ByteQueue::State records;
-    uint64_t count = 0;
+    ReplyQueue::State replies;
     KeyHistory::State history;
     ForgottenKeys::State forgotten;
     std::optional<ClockSetting> clocks;  // Empty for a new guest.
     Bytes inherited_seed;                // Empty unless the guest was restored: see KeyHasher.
     std::optional<Stamp> restored_at;    // By the first calendar to be voted.
     std::vector<Arrival> arrivals;
+    Since<Format::kFifth, ReplyQueue::State> reads;
+    Since<Format::kFifth, KeyHistory::State> uuids;
 
-    TERCET_FIELDS(records, count, history, forgotten, clocks, inherited_seed, restored_at, arrivals)
+    size_t memory_in_use() const;
+    size_t history_in_use() const;
+
+    TERCET_FIELDS(replies, history, forgotten, clocks, inherited_seed, restored_at, arrivals, reads,
+                  uuids)
   };
 
   enum class Finding : uint8_t { kNew, kUsed, kTooOld, kTooNew, kNoRoom };
   struct Remembered {
     Key key;
+    const ReplyQueue* queue = nullptr;
     uint64_t position = 0;
   };
+  enum class RunKind : uint8_t { kAnyKeys, kUuidsOfFormat4, kUuids };
 
   // Whether for_each() gave this for a token, and not for a reply.
   static bool is_token(const Key& key, ByteView response);
@@ -67,13 +76,9 @@ class KeyTable {
 
   // `memories` must outlive the table, and hold the pages that go with `state`.
   KeyTable(const GuestSpec& spec, Format format, const Memories& memories, State state);
-  State state() const {
-    return {
-        records_.state(), count_,          history_.state(), forgotten_.state(),
-        clocks_,          inherited_seed_, restored_at_,     {arrivals_.begin(), arrivals_.end()}};
-  }
+  State state() const;
 
-  void set_format(Format format) { history_.set_format(format); }
+  void set_format(Format format);
   void set_clocks(const ClockSetting& clocks);
 
   Stamp stamp_at(VirtualTime time) const;
@@ -93,10 +98,12 @@ class KeyTable {
   // cannot have answered, whatever its age.
   Finding find(const Key& key, VirtualTime now, Remembered& first) const;
   // Requires: the table has not changed since find().
-  Bytes reply_of(const Remembered& first) const;
+  static Bytes reply_of(const Remembered& first) {
+    return first.queue->response_at(first.position);
+  }
   // Zero if it has none.
   size_t size_of_large_reply(const Key& key) const {
-    return large_records_ > 0 ? find_large_reply(key) : 0;
+    return replies_.has_large_reply() || reads_.has_large_reply() ? find_large_reply(key) : 0;
   }
   // Whether this very key is known to have been answered, and not just one as old.
   bool has(const Key& key, VirtualTime now) const;
@@ -116,14 +123,14 @@ class KeyTable {
   bool has_room_for_all_admitted() const {
     return ordinary_keys() < ordinary_limit_ + 2 * KeyHistory::kReserve;
   }
-  size_t ordinary_keys() const { return ordinary_records_ + history_.ordinary_keys(); }
+  size_t ordinary_keys() const { return replies_.ordinary_keys() + history_.ordinary_keys(); }
   // Of the room for them, and 100 at most.
   uint8_t fill_percent() const {
     return std::min<size_t>(100 * ordinary_keys() / ordinary_limit_, 100);
   }
 
   // A token is given as KeyHasher::of_token().
-  bool has_token(uint64_t token) const { return place_of_token(token).has_value(); }
+  bool has_token(uint64_t token) const { return position_of_token(token).has_value(); }
   // False if it is not here.
   bool renew_token(uint64_t token);
   void add_token(uint64_t token, VirtualTime now);
@@ -132,25 +139,23 @@ class KeyTable {
   void prefetch(const Key& key) const;
   bool is_on_disk() const { return history_.cold() != nullptr; }
   void prefetch_from_disk(const Key& key) const { history_.prefetch_from_disk(key); }
-  void add_to(memory::WorkingSet::Builder& set) const { records_.add_to(set); }
+  void add_to(memory::WorkingSet::Builder& set) const { replies_.add_to(set); }
 
   // Of so many replies at most.
   std::vector<uint64_t> oldest_credentials(size_t most) const;
-  // Oldest first, each with its age and its response. `consuming` frees each record's memory once
-  // it has been visited, and leaves the table of no further use.
+  // Each queue's oldest first, each with its age and its response. `consuming` frees each record's
+  // memory once it has been visited, and leaves the table of no further use.
   void for_each(VirtualTime now, bool consuming,
                 const std::function<void(const Key&, Duration, Bytes)>& visit) const;
   // The history's runs, oldest first, with their times counted from `now`.
   void for_each_run(VirtualTime now,
-                    const std::function<void(KeyHistory::Run, Bytes, bool)>& visit) const;
+                    const std::function<void(KeyHistory::Run, Bytes, RunKind)>& visit) const;
   // With its times counted from `now`. Empty unless keeps_keys_on_disk().
   std::optional<ColdKeys::State> export_cold(VirtualTime now) const;
 
   // These three take from the guest that this one is restored from. Runs come before any
   // remember(), and the table is then good only for its state().
-  void inherit_run(const KeyHistory::Run& run, ByteView fingerprints, bool only_uuids) {
-    history_.import_run(run, fingerprints, only_uuids, forgotten_.stamps());
-  }
+  void inherit_run(const KeyHistory::Run& run, ByteView fingerprints, RunKind kind);
   void inherit_cold(ColdKeys::State state) { history_.import_cold(std::move(state)); }
   const Bytes& inherited_seed() const { return inherited_seed_; }
   // If it was restored as a fork, and so refuses every older key.
@@ -158,55 +163,48 @@ class KeyTable {
   void inherit(Bytes seed, const ForgottenKeys::State& forgotten);
 
  private:
-  // In paged memory, followed by the response.
-  struct Record {
-    Key key;
-    Duration answered;  // See ClockSetting::measured().
-    uint64_t response_size;
-  };
+  using Record = ReplyQueue::Record;
 
-  // A token's record has its remaining turns as its `fingerprint`.
   static constexpr char kTurnsOfAToken = 2;
   // So many take no reply's place.
   static constexpr size_t kFreeTokens = 256;
 
   static Digest name_of_token(uint64_t token) { return {token, 0}; }
-  std::optional<KeyIndex::Place> place_of_token(uint64_t token) const {
-    return token_records_ == 0 ? std::nullopt : place_of(name_of_token(token));
+  std::optional<uint64_t> position_of_token(uint64_t token) const {
+    return replies_.tokens() == 0 ? std::nullopt : replies_.find(name_of_token(token));
   }
-  size_t counted_records() const { return count_ - std::min(token_records_, kFreeTokens); }
-  void count_in(const Record& record, int change);
-  void append(const Record& record, ByteView response);
-  Digest scatter(const Digest& name) const;
-  uint64_t position_of(KeyIndex::Place place) const;
-  std::optional<KeyIndex::Place> place_of(const Digest& name) const;
-  void index(const Digest& name, uint64_t position);
-  void index_all();
+  size_t counted_records() const {
+    return replies_.count() - std::min(replies_.tokens(), kFreeTokens) + reads_.count();
+  }
+  size_t bytes() const { return replies_.bytes() + reads_.bytes(); }
+  std::optional<Record> find_record(const Digest& name, Remembered& found) const;
+  KeyHistory::Finding find_in_history(const Key& key, VirtualTime now) const;
   size_t find_large_reply(const Key& key) const;
-  Record record_at(uint64_t position) const;
+  bool goes_to_uuids(const Key& key) const { return has_side_queues_ && key.stamp != kNoStamp; }
   Duration measured_for_judging(VirtualTime now) const;
   Duration age_of(const Record& record, VirtualTime now) const;
   bool has_expired(const Record& record, VirtualTime now) const;
+  bool has_any_expired(const ReplyQueue& queue, VirtualTime now) const {
+    return !queue.empty() && has_expired(queue.oldest(), now);
+  }
   bool predates_restore(Stamp stamp, VirtualTime now) const;
   bool forget_expired(VirtualTime now);
-  void forget_oldest(VirtualTime now);
+  ReplyQueue& next_to_make_room(size_t new_read);
+  void add_to_history(const Record& record);
+  void forget_oldest(ReplyQueue& queue, VirtualTime now);
 
   ClockSetting clocks_;
   Duration lifetime_;
   size_t count_limit_;
   size_t byte_limit_;
   size_t ordinary_limit_;
+  bool has_side_queues_ = false;  // Otherwise `reads_` and `uuids_` stay empty.
 
-  ByteQueue records_;
-  uint64_t count_;
-  size_t ordinary_records_ = 0;
-  size_t token_records_ = 0;
-  size_t large_records_ = 0;
+  ReplyQueue replies_;
+  ReplyQueue reads_;
   KeyHistory history_;
+  KeyHistory uuids_;
   ForgottenKeys forgotten_;
-  Record oldest_{};  // A copy, unless the table is empty. Every request looks at its age.
-  KeyIndex index_;
-  Digest index_secret_;
   Bytes inherited_seed_;
   std::optional<Stamp> restored_at_;
   bool knows_its_past_;  // Then no key that it lacks has led to a call.

@@ -1,5 +1,7 @@
 #include "guest/replica/engine.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "common/base/codec.h"
@@ -27,9 +29,8 @@ Result<std::unique_ptr<Engine>> Engine::open(Executables& executables, const Gue
   if (core.empty() && format_rules::restores_without_seeds(past->format)) past->draws = {0};
   if (!format_rules::runs(past->format))
     return fail("it would begin in format {}, which no longer runs", number_of(past->format));
-  TERCET_TRY(
-      memories.make_room_for_keys(in_force, ByteQueue::memory_in_use(past->keys.records),
-                                  ByteQueue::memory_in_use(past->keys.history.fingerprints)));
+  TERCET_TRY(memories.make_room_for_keys(in_force, past->keys.memory_in_use(),
+                                         past->keys.history_in_use()));
   std::unique_ptr<Engine> engine(new Engine(in_force, executables, memories, *past));
   TERCET_TRY(engine->supervisor_.open(std::move(past->supervisor)));
   return engine;
@@ -71,10 +72,11 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
 
 Bytes Engine::save_waiting_inputs() const {
   const Inbox::State inbox = inbox_.state();
-  const bool is_empty =
-      inbox.batches.empty() && inbox.aside.empty() && !has_parked() && joiner_.empty();
-  if (!waiting_results_.empty()) return encode(inbox, parked_, joiner_, waiting_results_);
-  return is_empty ? Bytes() : encode(inbox, parked_, joiner_);
+  const bool is_empty = inbox.batches.empty() && inbox.aside.empty() && !has_parked() &&
+                        joiner_.empty() && waiting_results_.empty() &&
+                        plain_.calls.outputs().empty();
+  return is_empty ? Bytes()
+                  : encode(inbox, parked_, joiner_, waiting_results_, plain_.calls.outputs());
 }
 
 Bytes Engine::save(bool with_inputs) const {
@@ -85,7 +87,7 @@ Bytes Engine::save(bool with_inputs) const {
                             keys_.table().state(),
                             format3_ ? format3_->state() : Format3Streams::State{},
                             {format3_ ? std::nullopt : std::optional(random_.draws())},
-                            plain_,
+                            with_inputs ? plain_ : plain_.without_calls(),
                             {fill_.last()},
                             keys_.format3().tokens(),
                             withheld(),
@@ -229,11 +231,11 @@ std::vector<Output> Engine::open_outputs() const {
     return is_trial() && call.id > plain_.calls_before_upgrade;
   });
   // A busy guest may leave a result untaken until the log that held it has been cut.
+  absl::flat_hash_set<uint64_t> answered;
   for (const Inbox::Batch& batch : untaken().batches) {
-    for (const uint64_t call : calls_answered_in(batch.rest.view())) {
-      std::erase_if(outputs, [&](const Output& output) { return output.id == call; });
-    }
+    for (const uint64_t call : calls_answered_in(batch.rest.view())) answered.insert(call);
   }
+  std::erase_if(outputs, [&](const Output& call) { return answered.contains(call.id); });
   // It says which calls are allowed.
   if (plain_.upgrade_ended) outputs.insert(outputs.begin(), *plain_.upgrade_ended);
   outputs.insert(outputs.end(), plain_.log.lines().begin(), plain_.log.lines().end());

@@ -69,8 +69,9 @@ class Engine final : private Supervisor::Effects {
   void watch() { process().watch(); }
   void add_to(memory::GuestLines& lines);
   // All of the state that is not paged. The inputs are those that are untaken, parked or kept.
+  // The open calls go with them.
   Bytes save(bool with_inputs = true) const;
-  // The untaken and the parked. Empty if there are none.
+  // The untaken, the parked and the open calls. Empty if there are none.
   Bytes save_waiting_inputs() const;
   bool scrub_kept_requests(double fraction) { return replier_.kept().scrub(fraction); }
 

@@ -70,6 +70,12 @@ struct EngineState {
     // How often an upgrade has gone on to wait for calls that followed those that it had awaited.
     Since<Format::kFifth, uint8_t> links_awaited;
 
+    Plain without_calls() const {
+      Plain rest = *this;
+      rest.calls.leave_only_totals();
+      return rest;
+    }
+
     TERCET_FIELDS(calls, owed, crashed, has_orphans, orphaned_calls, calls_before_upgrade, refusal,
                   resumed_at, log, allowance, halt, upgrade_ended, deliveries, outputs, crashes,
                   held_clock, brake, notices, agenda, last_left_request, calls_paid_until,

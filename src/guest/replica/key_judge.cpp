@@ -3,6 +3,7 @@
 #include "common/base/codec.h"
 #include "common/base/format_rules.h"
 #include "common/exchange/problems.h"
+#include "common/exchange/siblings.h"
 #include "common/model/caller_identity.h"
 #include "common/model/format3_checked_key.h"
 #include "common/spec/data_quota.h"
@@ -63,6 +64,10 @@ Key KeyJudge::key_of(const ClientInput& input) const {
     key.credentials = format3_.credentials_of(input);
     return key;
   }
+  if (format_rules::queues_keys_by_kind(format_) && is_a_siblings_read(request)) {
+    key.credentials = Key::kOfASiblingsRead;
+    return key;
+  }
   const CallerIdentity caller = caller_of(input);
   key.credentials =
       hasher_.of_headers(caller.headers) + signatures_in(input) +
@@ -114,7 +119,7 @@ KeyJudge::Verdict KeyJudge::judge(const Attempt& attempt, const OpenRequests& op
   }
   if (first.key.fingerprint != attempt.key.fingerprint) return refusal(problem::kOtherRequest);
   if (unanswered) return {.action = Action::kAwait, .first_try = unanswered->number};
-  return {.action = Action::kReplay, .response = table_.reply_of(first)};
+  return {.action = Action::kReplay, .response = KeyTable::reply_of(first)};
 }
 
 KeyTable::Finding KeyJudge::admit(const Attempt& attempt) {

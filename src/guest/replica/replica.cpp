@@ -44,8 +44,8 @@ struct Replica::Parts {
       encode_to(saved, cold()->version()->root.hash);
   }
 
-  // For `idle_core`. It leaves out the inputs, which can be tens of megabytes: a frozen guest
-  // needs this digest several times for each entry.
+  // For `idle_core`. It leaves out the inputs and open calls, which can be tens of megabytes: a
+  // frozen guest needs this digest several times for each entry.
   Digest digest_of_core() const {
     return memories.hasher.bytes(engine->save(/*with_inputs=*/false));
   }

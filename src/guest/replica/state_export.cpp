@@ -1,5 +1,7 @@
 #include "guest/replica/state_export.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <bit>
 #include <functional>
@@ -80,6 +82,13 @@ struct ExportedUuids {
   TERCET_FIELDS(keys)
 };
 
+// One from the history that UUIDv7s have to themselves.
+struct ExportedUuidsApart {
+  ExportedRun keys;
+
+  TERCET_FIELDS(keys)
+};
+
 // The core comes last, so a state that is cut off has none. Runs and then keys come oldest first.
 // The Format comes first. A backup of format 2 lacks that part, and is read as one of format 3.
 // A root of cold pages comes second.
@@ -88,7 +97,8 @@ using ExportedPart =
                  std::vector<Format3Streams::Interrupted>, std::vector<Bytes>, TimerWork, Format,
                  std::vector<ExportedCall>, ExportedUuids, std::vector<OutboxSender::InFlight>,
                  ExportedColdPages, cold::PageHash, ColdKeys::State, ExportedSidePages,
-                 ExportedLifecycle>;
+                 ExportedLifecycle, ExportedUuidsApart>;
+using RunKind = KeyTable::RunKind;
 
 class ExportWriter {
  public:
@@ -164,11 +174,12 @@ class ExportWriter {
 
   void add_keys(const KeyTable& table, VirtualTime now) {
     if (auto cold = table.export_cold(now)) add(std::move(*cold));
-    table.for_each_run(now, [&](KeyHistory::Run run, Bytes fingerprints, bool only_uuids) {
+    table.for_each_run(now, [&](KeyHistory::Run run, Bytes fingerprints, RunKind kind) {
       run.last_answered = std::clamp(run.last_answered, -kMaxAge, 0ns);
       run.first_answered = std::clamp(run.first_answered, -kMaxAge, run.last_answered);
       ExportedRun part{std::move(run), std::move(fingerprints)};
-      only_uuids ? add(ExportedUuids{std::move(part)}) : add(std::move(part));
+      if (kind == RunKind::kUuids) return add(ExportedUuidsApart{std::move(part)});
+      kind == RunKind::kAnyKeys ? add(std::move(part)) : add(ExportedUuids{std::move(part)});
     });
     std::vector<ExportedKey> keys;
     size_t size = 0;
@@ -371,13 +382,11 @@ class ExportReader {
     return {};
   }
 
-  Result<> add(const ExportedUuids& run) { return add(run.keys, /*only_uuids=*/true); }
-
-  Result<> add(const ExportedRun& run, bool only_uuids = false) {
+  Result<> add(const ExportedRun& run, RunKind kind) {
     if (!is_valid(run) || has_keys_ || ++runs_ > kMaxRuns) {
       return fail("its history of keys is malformed");
     }
-    keys_.inherit_run(run.run, run.fingerprints, only_uuids);
+    keys_.inherit_run(run.run, run.fingerprints, kind);
     return {};
   }
 
@@ -572,9 +581,11 @@ Bytes key_seed_of_export(ByteView state) {
 std::vector<uint64_t> unanswered_calls_of_export(ByteView state) {
   const ExportedCore core = core_of_export(state).value_or(ExportedCore{});
   std::vector<uint64_t> calls = core.streams.call_numbers();
+  absl::flat_hash_set<uint64_t> answered;
   for (const SharedBytes& batch : core.batches) {
-    for (const uint64_t answered : calls_answered_in(batch.view())) std::erase(calls, answered);
+    for (const uint64_t call : calls_answered_in(batch.view())) answered.insert(call);
   }
+  std::erase_if(calls, [&](uint64_t call) { return answered.contains(call); });
   return calls;
 }
 
@@ -594,6 +605,7 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
                          !std::holds_alternative<ExportedRun>(*part) &&
                          !std::holds_alternative<ExportedLifecycle>(*part) &&
                          !std::holds_alternative<ExportedUuids>(*part) &&
+                         !std::holds_alternative<ExportedUuidsApart>(*part) &&
                          !std::holds_alternative<std::vector<ExportedCall>>(*part);
     const auto* keys = std::get_if<std::vector<ExportedKey>>(&*part);
     // The last key of a list may have a large reply.
@@ -616,9 +628,11 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
     } else if (keys) {
       TERCET_TRY(reader.add(*keys));
     } else if (const auto* run = std::get_if<ExportedRun>(&*part)) {
-      TERCET_TRY(reader.add(*run));
+      TERCET_TRY(reader.add(*run, RunKind::kAnyKeys));
     } else if (const auto* uuids = std::get_if<ExportedUuids>(&*part)) {
-      TERCET_TRY(reader.add(*uuids));
+      TERCET_TRY(reader.add(uuids->keys, RunKind::kUuidsOfFormat4));
+    } else if (const auto* apart = std::get_if<ExportedUuidsApart>(&*part)) {
+      TERCET_TRY(reader.add(apart->keys, RunKind::kUuids));
     } else if (auto* calls = std::get_if<std::vector<Format3Streams::Interrupted>>(&*part)) {
       TERCET_TRY(reader.add(std::move(*calls)));
     } else if (auto* tokens = std::get_if<std::vector<Bytes>>(&*part)) {

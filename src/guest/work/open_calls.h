@@ -101,6 +101,9 @@ class OpenCalls {
     }
   }
 
+  // For a copy that is only hashed.
+  void leave_only_totals() { calls_.clear(); }
+
   TERCET_FIELDS(last_number_, bytes_, calls_)
 
  private:

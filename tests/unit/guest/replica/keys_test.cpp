@@ -1,5 +1,6 @@
 #include <random>
 
+#include "common/base/format_rules.h"
 #include "guest/keys/key_table.h"
 #include "guest/keys/memories.h"
 #include "guest/work/open_requests.h"
@@ -375,6 +376,104 @@ TEST(Uuids, AreNeverNewTwiceWhateverTheClientsClocks) {
     ASSERT_NE(table.find(used[random() % used.size()], now, first), KeyTable::Finding::kNew);
   }
   EXPECT_EQ(table.state().forgotten.listed.size(), ForgottenKeys::kMaxListed);
+}
+
+class KeysByKind : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (!format_rules::queues_keys_by_kind(test::tested_format())) GTEST_SKIP() << "needs format 5";
+  }
+  static Sent read_by_a_sibling(const std::string& target, const std::string& key) {
+    return {target, "", key, "GET", "Tercet-Caller: shop\r\n"};
+  }
+};
+
+TEST_F(KeysByKind, UuidsHaveTheRoomThatOrdinaryKeysLeaveFree) {
+  Driver original("puppet", remembering(1, 24h, 30));
+  const VirtualTime start = original.now();
+  std::vector<std::string> used;
+  const auto serve_others = [&](Driver& driver, int pairs) {
+    for (int i = 0; i < 2 * pairs; ++i) {
+      used.push_back(i % 2 == 0 ? std::to_string(used.size())
+                                : uuid_at(start + 1ms + 1s * std::ssize(used)));
+      driver.run_for(1s);
+      ASSERT_EQ(count(driver, used.back()).status, 200);
+    }
+  };
+  serve_others(original, 10);
+  original.restore();
+  EXPECT_EQ(count(original, uuid_at(start, 1)).status, 200);
+  Driver successor = original.successor();
+  EXPECT_EQ(count(successor, uuid_at(start, 2)).status, 200);
+  serve_others(successor, 20);
+  EXPECT_EQ(count(successor, uuid_at(start, 3)).status, 410);
+  successor.restore();
+  for (const std::string& key : used) {
+    const Received repeat = count(successor, key);
+    EXPECT_TRUE(repeat.replayed || repeat.status == 410) << key;
+  }
+}
+
+TEST_F(KeysByKind, SiblingsReadsLeaveAClientsReplyAlone) {
+  for (const auto& [target, reads] : {std::pair("/large/1000000", 20), {"/count", 120}}) {
+    Driver original("puppet", remembering(100));
+    const VirtualTime start = original.now();
+    const auto read = [&](Driver& driver, int number) {
+      return driver.ask(read_by_a_sibling(target, uuid_at(start, number)));
+    };
+    count(original, "payment");
+    for (int i = 0; i < reads; ++i) ASSERT_EQ(read(original, i).status, 200);
+    original.restore();
+    Driver successor = original.successor();
+    for (int i = reads; i < 2 * reads; ++i) ASSERT_EQ(read(successor, i).status, 200);
+    EXPECT_TRUE(count(successor, "payment").replayed) << target;
+    EXPECT_TRUE(read(successor, 2 * reads - 15).replayed) << target;
+    EXPECT_EQ(read(successor, 0).status, 410) << target;
+  }
+}
+
+TEST_F(KeysByKind, SiblingsReadsHaveHalfOfAFullTable) {
+  Driver driver("puppet", remembering(10));
+  const VirtualTime start = driver.now();
+  const auto read = [&](int i) {
+    return driver.ask(read_by_a_sibling("/count", uuid_at(start, i)));
+  };
+  for (int i = 0; i < 10; ++i) count(driver, std::to_string(i));
+  for (int i = 0; i < 20; ++i) read(i);
+  for (int i = 5; i < 10; ++i) {
+    EXPECT_TRUE(count(driver, std::to_string(i)).replayed) << i;
+    EXPECT_TRUE(read(10 + i).replayed) << i;
+  }
+  EXPECT_EQ(driver.ask({"/count", "", uuid_at(start, 19), "GET"}).status, 422);
+}
+
+TEST_F(KeysByKind, NoMixIsEverNewTwiceOrOutgrowsItsMemory) {
+  GuestSpec spec = remembering(50, 24h, 20'000);
+  const Memories memories = Memories::reserve(spec).value();
+  Format format = Format::kFourth;
+  auto table = std::make_unique<KeyTable>(spec, format, memories, KeyTable::State{});
+  const KeyHasher hasher(spec);
+  std::mt19937 random(7);
+  std::vector<Key> keys;
+  const auto reply = [](size_t i) {
+    return Bytes(i % 500 == 0 ? 9'000'000 : 1 + i % 3000, 'a' + i % 26);
+  };
+  for (uint32_t i = 0; i < 40'000; ++i) {
+    const VirtualTime now(1s + i * 1ms);
+    if (i == 10'000) table->set_format(format = Format::kFifth);
+    if (i % 3000 == 0) table = std::make_unique<KeyTable>(spec, format, memories, table->state());
+    const auto kind = i < 9000 ? 1 : random() % 3;
+    keys.push_back(key_named(hasher, kind == 0 ? std::to_string(i) : uuid_at(now - 1s, i)));
+    if (kind == 2) keys.back().credentials = Key::kOfASiblingsRead;
+    KeyTable::Remembered first;
+    ASSERT_EQ(table->find(keys.back(), now, first), KeyTable::Finding::kNew);
+    table->remember(keys.back(), now, reply(i));
+    const size_t earlier = i - random() % std::min(i + 1, i % 2 == 0 ? 100 : i + 1);
+    const KeyTable::Finding finding = table->find(keys[earlier], now, first);
+    ASSERT_NE(finding, KeyTable::Finding::kNew);
+    ASSERT_TRUE(finding != KeyTable::Finding::kUsed || KeyTable::reply_of(first) == reply(earlier));
+  }
+  EXPECT_LE(table->state().history_in_use(), ByteQueue::memory_for(202'000));
 }
 
 }  // namespace

@@ -121,5 +121,16 @@ TEST(Scrubbing, FindsAFlippedBitOutsideThePagesOfAnIdleGuest) {
   EXPECT_FALSE(driver.replica().scrub(1));
 }
 
+TEST(Scrubbing, FindsAFlippedBitInAnOpenCallOfAnIdleGuest) {
+  Driver driver("puppet");
+  driver.ask({"/call", "http://bank.test/"});
+  driver.snapshot();
+  driver.replica().hold({driver.now(), driver.now() + 8ms});
+  EXPECT_TRUE(driver.replica().scrub(1));
+  const_cast<char&>(driver.replica().open_outputs().front().payload.view().back()) ^= 1;
+  driver.replica().hold({driver.now() + 8ms, driver.now() + 16ms});
+  EXPECT_FALSE(driver.replica().scrub(1));
+}
+
 }  // namespace
 }  // namespace tercet::replica

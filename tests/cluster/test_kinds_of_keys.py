@@ -1,23 +1,19 @@
-"""Open bugs of gateways and of idempotency keys. See open_bugs.py."""
+"""Keys of one kind do not push out those of another."""
 
 import time
 
 from harness import ClusterTest, fresh_key, uuid7, wait_until
-from open_bugs import demand, open_bug
 
 
-class OpenGatewayBugs(ClusterTest):
-    @open_bug
+class KindsOfKeys(ClusterTest):
     def test_an_unused_uuid7_is_taken_while_the_history_has_room(self):
         cluster, key = self.start(hosts=3), uuid7()
         cluster.deploy("shop", "clerk", "--key-limit=2")
         for make_key in (fresh_key, uuid7) * 5:
             time.sleep(0.3)  # A key that is forgotten at once is listed by its name.
             self.assertEqual(cluster.insist("shop", "POST", "/pay", None, make_key()).status, 200)
-        status = cluster.insist("shop", "POST", "/pay", None, key).status
-        demand(status == 200, f"a key that was never used got {status}")
+        self.assertEqual(cluster.insist("shop", "POST", "/pay", None, key).status, 200)
 
-    @open_bug
     def test_a_siblings_reads_leave_a_clients_reply_alone(self):
         cluster, key = self.start(hosts=7), fresh_key()
         cluster.deploy("books", "trader", "--key-limit=1000")
@@ -26,5 +22,4 @@ class OpenGatewayBugs(ClusterTest):
                        "--open-calls=8")
         cluster.insist("shop", "POST", "/")
         wait_until("it has read 60 MB", lambda: cluster.insist("shop", "GET", "/").json["answered"] >= 100)
-        status = cluster.insist("books", "POST", "/book/1", None, key).status
-        demand(status == 200, f"the client's repeat got {status}")
+        self.assertEqual(cluster.insist("books", "POST", "/book/1", None, key).status, 200)
