@@ -8,8 +8,8 @@ Found by: a model's outside check of clients' records against the promises.
 
 **Cause.** Each reserved 1 MiB of one room.
 
-**Mend.** Room comes in steps of 128 KiB, 1 MiB and 16 MiB, each once the last is filled, and is shared by origin.
+**Mend.** Room comes in steps of 128 KiB, 1 MiB and 16 MiB, each once the last is filled, and is shared by origin. While other origins have all of a step, a response's timeout does not run.
 
-**Test.** `ResponsesThatStallAtOneOriginKeepNoOthersFromBeingRead`
+**Test.** `ResponsesThatStallAtOneOriginKeepNoOthersFromBeingRead`, `AResponseDoesNotTimeOutWhileOtherOriginsHaveAllTheRoom`
 
-**Cost.** With many origins a guest can hold three times each step's places, and there is one more step. Enough stalled origins still fill a step: five can for responses of over 1 MiB.
+**Cost.** With many origins a guest can hold three times each step's places, and there is one more step. Enough stalled origins still fill a step: five can for responses of over 1 MiB. Others' results then come late, even after their timeouts.

@@ -8,8 +8,8 @@ Found by: a model's outside check of the core.
 
 **Cause.** No result was sealed, so the room stayed full, and responses lay unread while their timeouts ran.
 
-**Mend.** Once a response has asked for room, the time in which its guest takes no results is added to its timeout.
+**Mend.** Once a response has asked for room, the time in which its guest takes no results is added to its timeout. A sibling's reply that has come does not time out while it awaits room, and then has 3 s to be fetched again.
 
-**Test.** `PlannedSteps.a_pause_does_not_time_out_responses_that_wait_for_room`
+**Test.** `PlannedSteps.a_pause_does_not_time_out_responses_that_wait_for_room`, `AReplyThatCameInTimeDoesNotTimeOutWhileItAwaitsRoom`
 
 **Cost.** A server that stalls in such a pause is given up that much later.

@@ -23,6 +23,13 @@ void ResponseRoom::await(uint64_t call, const std::string& origin, size_t bytes,
   admit();
 }
 
+bool ResponseRoom::is_crowded_out(uint64_t call) const {
+  const auto found = unfinished_.find(call);
+  if (found == unfinished_.end() || !found->second.awaited) return false;
+  const Step& step = *found->second.awaited;
+  return step.reading > 0 && step.shares.at(found->second.origin).reading == 0;
+}
+
 void ResponseRoom::leave(uint64_t call, Unfinished& response) {
   for (Step* step : {response.held, response.awaited}) {
     if (!step) continue;

@@ -29,6 +29,8 @@ class ResponseRoom {
 
   // Calls `read_on` once the response may grow to `bytes`.
   void await(uint64_t call, const std::string& origin, size_t bytes, Task read_on);
+  // Whether it waits though its origin has no place, since other origins have taken all.
+  bool is_crowded_out(uint64_t call) const;
   // The call has ended, and its result takes so many bytes until release().
   void occupy(uint64_t call, size_t bytes);
   // Does nothing if the call's result takes no room.

@@ -234,19 +234,33 @@ class OutboundCaller::PlacedCall {
         [this] { return take_time_stuck(); });
   }
 
-  // A response may have lain unread because its guest took no results. That is not its server's
-  // time.
+  // A response may have lain unread because its guest took no results, or because other origins had
+  // all the room. That is not its server's time.
   Duration take_time_stuck() {
     if (!stuck_before_) return 0ns;
+    follow_crowding();
     const Duration stuck = handler_.record->room().time_stuck();
-    const Duration since = stuck - *std::exchange(stuck_before_, stuck);
-    return since > 0ns ? std::max(since, kLeastTime) : 0ns;
+    const Duration since = std::max(stuck - *std::exchange(stuck_before_, stuck),
+                                    std::exchange(time_crowded_out_, {}));
+    return since > 0ns || crowded_out_since_ ? std::max(since, kLeastTime) : 0ns;
+  }
+
+  void follow_crowding() {
+    const RealTime now = clock_.now();
+    time_crowded_out_ += now - std::exchange(crowded_out_since_, std::nullopt).value_or(now);
+    if (handler_.record->room().is_crowded_out(id_.number)) crowded_out_since_ = now;
   }
 
   void ask_for_room(size_t bytes, Task read_on) {
     has_room_ = bytes >= kMaxBody;
-    if (handler_.record && !stuck_before_) stuck_before_ = handler_.record->room().time_stuck();
-    handler_.on_large ? handler_.on_large(bytes, std::move(read_on)) : read_on();
+    if (!handler_.on_large) return read_on();
+    if (!handler_.record) return handler_.on_large(bytes, std::move(read_on));
+    if (!stuck_before_) stuck_before_ = handler_.record->room().time_stuck();
+    handler_.on_large(bytes, lifetime_.guard([this, read_on = std::move(read_on)] {
+      follow_crowding();
+      read_on();
+    }));
+    follow_crowding();
   }
 
   void take_response(const Result<Response>& response) {
@@ -357,6 +371,8 @@ class OutboundCaller::PlacedCall {
   bool has_room_ = false;                 // For a large response to this sending.
   uint16_t refusal_ = 0;                  // The status that the last repeat got.
   std::optional<Duration> stuck_before_;  // ResponseRoom::time_stuck(), once it has asked for room.
+  std::optional<RealTime> crowded_out_since_;
+  Duration time_crowded_out_{};  // That has yet to be added to its timeout.
   Duration pause_ = kFirstPause;
   std::shared_ptr<Inquiry> inquiry_;
   std::unique_ptr<Timer> timer_;

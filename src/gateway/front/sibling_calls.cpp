@@ -57,7 +57,7 @@ class SiblingCalls::SiblingCall {
 
     timeout_ = std::clamp<Duration>(call.timeout - handler_.time_used, 0ns,
                                     OutboundCaller::kLongestTimeout);
-    deadline_.set(owner_.loop_.now() + timeout_);
+    deadline_.set(due_ = owner_.loop_.now() + timeout_);
     // The gateway is in the middle of releasing an output.
     after(0ns, [this] { send_in_turn(); });
   }
@@ -67,6 +67,8 @@ class SiblingCalls::SiblingCall {
   static constexpr Duration kLongestPause = 400ms;
   // A gateway hears of a new guest within this time.
   static constexpr Duration kPatienceForAName = 2s;
+  // To fetch a reply again for which there was no room.
+  static constexpr Duration kTimeToFetch = 3s;
   // A batch is in the order of its connections, and no client's has so high a number.
   static constexpr uint64_t kFirstConnection = uint64_t{1} << 47;
 
@@ -166,14 +168,18 @@ class SiblingCalls::SiblingCall {
     end({response.status, headers, response.body});
   }
 
-  // If there is none, the reply waits in the callee's key table, and is asked for again.
+  // If there is none, the reply waits in the callee's key table, and is asked for again. It
+  // came in time, so the call does not time out meanwhile.
   bool find_room() {
     if (has_room_ || !handler_.on_large) return true;
     handler_.on_large(kMaxBody, lifetime_.guard([this] {
       has_room_ = true;
-      if (!has_turn_) after(0ns, [this] { send_in_turn(); });
+      if (!std::exchange(awaits_room_, false)) return;
+      deadline_.set(std::max(due_, owner_.loop_.now() + kTimeToFetch));
+      after(0ns, [this] { send_in_turn(); });
     }));
-    if (!has_room_) end_turn();
+    awaits_room_ = !has_room_;
+    if (awaits_room_) end_turn();
     return has_room_;
   }
 
@@ -190,6 +196,7 @@ class SiblingCalls::SiblingCall {
 
   void give_up() {
     if (has_epoch_ended()) return drop();
+    if (awaits_room_) return deadline_.set(owner_.loop_.now() + kTimeToFetch);
     if (may_have_arrived_ && missing_since_ && !sent_to_)
       return end({.body = "the outcome is unknown: " + obstacle_});
     end({.body = may_have_arrived_ ? "no response in time"
@@ -223,6 +230,7 @@ class SiblingCalls::SiblingCall {
   Bytes key_;
   Bytes encoded_;  // The Request that the callee gets.
   Duration timeout_{};
+  RealTime due_;
   Duration pause_ = kFirstPause;
   std::string obstacle_ = "the gateway had no room for it in time";
 
@@ -231,6 +239,7 @@ class SiblingCalls::SiblingCall {
   bool is_repeat_ = false;  // That was so before the last one.
   bool has_turn_ = false;
   bool has_room_ = false;  // For a large reply.
+  bool awaits_room_ = false;
   std::unique_ptr<Timer> timer_;
   http::CallTimer deadline_{owner_.loop_, false, [this] { give_up(); }, &owner_.clock_};
   Lifetime lifetime_;

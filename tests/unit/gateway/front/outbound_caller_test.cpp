@@ -421,5 +421,23 @@ TEST_F(OutboundCallerTest, CallsThatAnEarlierEpochLeftUnderWayFailNoNewOne) {
   EXPECT_EQ(place({"GET", url}, 1000).status, 201);
 }
 
+TEST_F(OutboundCallerTest, AResponseDoesNotTimeOutWhileOtherOriginsHaveAllTheRoom) {
+  const auto record = record_of(epoch);
+  gateway::ResponseRoom& room = record->room();
+  for (uint64_t stalled = 2; stalled < 100; ++stalled)
+    room.await(stalled, std::to_string(stalled), 1, [] {});
+  std::optional<uint16_t> status;
+  caller.place(spec, 1, {1s, {"POST", url + "/largest"}},
+               {.on_end = [&](const Response& response) { status = response.status; },
+                .on_large = [&](size_t bytes,
+                                Task read_on) { room.await(1, url, bytes, std::move(read_on)); },
+                .record = record});
+  const RealTime overdue = loop.now() + 1500ms;
+  ASSERT_TRUE(eventually([&] { return loop.now() > overdue; }));
+  for (uint64_t stalled = 2; stalled < 100; ++stalled) room.occupy(stalled, 0);
+  ASSERT_TRUE(eventually([&] { return status.has_value(); }));
+  EXPECT_EQ(status, 200);
+}
+
 }  // namespace
 }  // namespace tercet::front

@@ -106,6 +106,18 @@ TEST_F(SiblingCallsTest, ALargeReplyThatFindsNoRoomIsAskedForAgain) {
   EXPECT_EQ(result.value().body, large);
 }
 
+TEST_F(SiblingCallsTest, AReplyThatCameInTimeDoesNotTimeOutWhileItAwaitsRoom) {
+  const Bytes large(kMaxBody, 'x');
+  place(1s);
+  reply({200, "", large});
+  pass(20s);
+  ASSERT_FALSE(result);
+  read_on();
+  pass(1ms);
+  reply({200, "", large});
+  EXPECT_EQ(result.value().status, 200);
+}
+
 TEST_F(SiblingCallsTest, ACallKeepsItsPlaceWhileItsGuestHasNoRoomForResults) {
   CallTurns one(process.loop, 1, [] { return true; });
   gateway::CallRecord record(Epoch{1});
