@@ -8,8 +8,10 @@ Found by: a model's outside check of the limits that the documents admit.
 
 **Cause.** The guest's clock stood only while a step was slipping, and not for a wait that stands.
 
-**Mend.** In part: beside large bodies, all but 64 ms of each wait is a held span. Those holds follow from the guest's own outputs, so they tell it nothing. The holds after a slip, for a queue and for the leak meter's debt are not covered. They can last an hour, in which a busy guest's timers would be up to 32 times slow, and their ends are not known ahead. To stop the clock for each call's whole wait would stop a busy guest's for good.
+**Mend.** Beside large bodies, all but 64 ms of each wait is a held span. So is all but 128 ms of each wait after a slip, for a queue, or for the leak meter's debt. To stop the clock for each call's whole wait would stop a busy guest's for good. So a timer of under about 150 ms can still lose to a call that is held.
 
-**Test.** `cluster.held_calls`, `LeaveTheClockALittleOfEachStandingWait`
+The spans tell nothing new. Each hold follows from the guest's own outputs, counted slips and the meter's charges. Their ends are not known ahead, so `Schedule::mark_standing_waits` marks the time that has passed before anything can change a hold. The spans are then the same wherever the hosts' pace cuts the entries.
 
-**Cost.** Beside large bodies, the monotonic clock of a guest with an open call is four to eight times slow.
+**Test.** `cluster.held_calls`, `LeaveTheClockALittleOfEachStandingWait`, `LeaveACallersClockLittleOfEachWaitWheneverEntriesAreSealed`
+
+**Cost.** Beside large bodies, the monotonic clock of a guest with an open call is four to eight times slow. Under the meter's waits of 256 ms, 512 ms and 2 s it is 2, 4 and 16 times slow.
