@@ -1553,6 +1553,7 @@ components:
         tenant: {type: string, description: "To which its set is dedicated, if any."}
         guests: {type: integer, description: "In its archive, stopped ones included."}
         bytes: {type: integer}
+        refilling: {type: boolean, description: "It may lack a stopped guest that another of its set has."}
 
     Controller:
       type: object

@@ -2,6 +2,7 @@
 
 #include "common/base/codec.h"
 #include "common/base/overloaded.h"
+#include "common/runtime/offload.h"
 
 namespace tercet::archive {
 namespace {
@@ -9,6 +10,24 @@ namespace {
 constexpr size_t kMaxArchiverConnections = 4096;
 constexpr Duration kSilentAskerLimit = 30s;
 constexpr Duration kLastEntriesPatience = 1500ms;
+
+template <class... Questions>
+bool asks_one_of(const ArchiverHello& hello) {
+  return (std::holds_alternative<Questions>(hello.purpose) || ...);
+}
+
+// Blocks.
+Result<ReadFile::Answer> read_piece_of_file(Disk& disk, const ReadFile& asked) {
+  constexpr uint64_t kPieceSize = 1 << 20;
+  const auto file = disk.open(asked.name);
+  TERCET_TRY(file);
+  const Result<uint64_t> size = (*file)->size();
+  TERCET_TRY(size);
+  const uint64_t left = *size - std::min(*size, asked.offset);
+  ReadFile::Answer piece{Bytes(std::min(left, kPieceSize), 0), left <= kPieceSize};
+  TERCET_TRY((*file)->read(asked.offset, piece.bytes));
+  return piece;
+}
 
 }  // namespace
 
@@ -38,7 +57,7 @@ Result<std::unique_ptr<Archiver>> Archiver::open(cluster::Context context,
   if (!store) {
     return fail(
         "cannot open the archive: {}. With an empty --data-dir it fills again from the "
-        "guests that run",
+        "guests that run, and from the others of its set",
         store.error().message);
   }
   if ((*store)->was_damaged()) {
@@ -55,6 +74,14 @@ Result<std::unique_ptr<Archiver>> Archiver::open(cluster::Context context,
   self.address = archiver->options_.advertise(archiver->listener_->address());
   archiver->site_.emplace(archiver->context_, std::move(self), *archiver->store_,
                           std::bind_front(&FeedServer::seal, &archiver->feeds_));
+  Archiver& made = *archiver;
+  made.refiller_.emplace(Refiller::Dependencies{
+      {made.context_.loop, made.context_.network, *made.store_, made.cold_, made.scrubber_},
+      *made.site_,
+      made.feeds_,
+      made.options_.spare_bytes,
+      made.options_.store.keep_stopped,
+      made.context_.log});
   return archiver;
 }
 
@@ -84,8 +111,7 @@ void Archiver::on_message(Connections::iterator connection, const SharedBytes& m
   const auto hello = decode<ArchiverHello>(message);
   const bool is_first = !std::exchange(connection->has_asked, true);
   const bool stays = hello && hello->to == id_ &&
-                     (is_first || std::holds_alternative<AskHealth>(hello->purpose) ||
-                      std::holds_alternative<AskRoom>(hello->purpose)) &&
+                     (is_first || asks_one_of<AskHealth, AskRoom, ReadFile>(*hello)) &&
                      greet(connection, *hello);
   if (!stays) connections_.erase(connection);
 }
@@ -95,6 +121,8 @@ bool Archiver::greet(Connections::iterator connection, const ArchiverHello& hell
     return send_blob(connection, *asked);
   if (const auto* asked = std::get_if<ReadColdPages>(&hello.purpose))
     return give_cold_pages(*connection, *asked);
+  if (asks_one_of<AskUnlisted, ReadRuns, ReadFile, ReadStoredPages>(hello))
+    return serve_peer(*connection, hello);
   if (std::holds_alternative<FeedLink>(hello.purpose)) {
     if (connection->link->peer_may_be(any_node(Role::kGateway)))
       feeds_.adopt(std::move(connection->link));
@@ -115,18 +143,80 @@ bool Archiver::greet(Connections::iterator connection, const ArchiverHello& hell
           [&](const AskFormerSites&) { answer(*connection, encode(site_->former_sites())); },
           [&](const AskReplay& asked) {
             keep_alive(*connection);
-            const auto send = [this, connection](const AskReplay::Answer& replayed) {
-              connection->patience->set(context_.loop.now() + kSilentAskerLimit);
-              connection->heartbeat.reset();
-              connection->link->send(encode(replayed));
-            };
-            replays_.add(asked, site_->latest_calendar(), connection->lifetime.observe(),
-                         connection->lifetime.guard(send));
+            replay(*connection, asked, /*may_mend=*/true);
           },
           [](const auto&) {},
       },
       hello.purpose);
   return true;
+}
+
+bool Archiver::serve_peer(Connection& connection, const ArchiverHello& hello) {
+  const auto is_of_set = [this](const NodeIdentity& peer) {
+    return peer.role == Role::kArchiver &&
+           std::ranges::count(site_->own_set().peers, peer.id, &ArchiverAddress::id) > 0;
+  };
+  if (!connection.link->peer_may_be(is_of_set) || !ready()) return false;
+  if (const auto* runs = std::get_if<ReadRuns>(&hello.purpose)) {
+    const Task send = connection.lifetime.guard([this, &connection, id = runs->succession] {
+      answer(connection, encode(refiller_->read_runs(id)));
+    });
+    const Succession* known = store_->catalog().find(runs->succession);
+    store_->is_closing() || (known && known->has_open_entries()) ? store_->when_closed(send)
+                                                                 : send();
+  } else if (const auto* file = std::get_if<ReadFile>(&hello.purpose)) {
+    if (!store_->keeps(file->name)) return false;
+    offload(
+        context_.loop, Lane::kBulk,
+        [&disk = store_->disk(), asked = *file] {
+          return encode(read_piece_of_file(disk, asked).value_or(ReadFile::Answer{}));
+        },
+        connection.lifetime.guard(std::bind_front(&Link::send, connection.link.get())));
+  } else if (const auto* pages = std::get_if<ReadStoredPages>(&hello.purpose)) {
+    if (!store_->catalog().find(pages->succession)) return false;
+    connection.cold_giver.emplace(context_.loop, *connection.link,
+                                  cold_.shelf_of(pages->succession).file);
+  } else {
+    answer(connection, encode(refiller_->list_copies()));
+  }
+  return true;
+}
+
+// The scrubber may not yet have come to the file that fails a replay.
+void Archiver::replay(Connection& connection, const AskReplay& asked, bool may_mend) {
+  const auto on_replayed = [this, &connection, asked, may_mend](const AskReplay::Answer& replayed) {
+    const auto send = [this, &connection, replayed] {
+      connection.patience->set(context_.loop.now() + kSilentAskerLimit);
+      connection.heartbeat.reset();
+      connection.link->send(encode(replayed));
+    };
+    const GuestId id = asked.succession;
+    if (replayed.failure.empty() || !may_mend || site_->lists(id)) return send();
+    const Task try_again = connection.lifetime.guard([this, &connection, asked, send] {
+      refiller_->is_damaged(asked.succession) ? send()
+                                              : replay(connection, asked, /*may_mend=*/false);
+    });
+    scrubber_.scrub_now(id, connection.lifetime.guard([this, id, send, try_again] {
+      refiller_->is_damaged(id) ? refiller_->after_next_round(try_again) : send();
+    }));
+  };
+  replays_.add(asked, site_->latest_calendar(), connection.lifetime.observe(),
+               connection.lifetime.guard(on_replayed));
+}
+
+// A guest that runs mends it from its hosts. The Refiller sees to those that are stopped.
+void Archiver::on_damaged_file(const std::string& file, const Error& error) {
+  context_.log(error.message);
+  const Catalog& catalog = store_->catalog();
+  for (const auto& [id, succession] : catalog.successions()) {
+    if (!feeds_.follows(id) || !catalog.files_of(succession).contains(file)) continue;
+    const std::optional<ReplayRange> range = catalog.best_range(succession.runs.back());
+    if (!range) continue;
+    const ReplayFiles needed = files_to_replay(catalog, *range);
+    if (needed.snapshot == file || std::ranges::count(needed.logs, file) > 0 ||
+        std::ranges::count(needed.modules, file, &StoredBlob::file) > 0)
+      verifier_.verify(*range);
+  }
 }
 
 void Archiver::keep_alive(Connection& connection) {
@@ -182,6 +272,7 @@ AskRoom::Answer Archiver::room() const {
   AskRoom::Answer room{health(), options_.spare_bytes()};
   for (const auto& [tenant, bytes] : store_->catalog().bytes_beside_running_guests())
     room.uses.push_back({tenant, bytes});
+  room.is_refilling = refiller_->is_refilling();
   return room;
 }
 

@@ -11,6 +11,7 @@
 #pragma once
 
 #include "archiver/core/feed_server.h"
+#include "archiver/core/refiller.h"
 #include "archiver/core/replay_queue.h"
 #include "archiver/core/site_watcher.h"
 #include "cluster/membership/module_fetcher.h"
@@ -61,15 +62,19 @@ class Archiver {
 
   void accept(std::unique_ptr<Link> link);
   void on_message(Connections::iterator connection, const SharedBytes& message);
-  // These three are false if the connection is done with.
+  // These four are false if the connection is done with.
   bool greet(Connections::iterator connection, const ArchiverHello& hello);
   bool send_blob(Connections::iterator connection, const ReadBlob& asked);
   bool give_cold_pages(Connection& connection, const ReadColdPages& asked);
+  bool serve_peer(Connection& connection, const ArchiverHello& hello);
   // Null unless that peer may have it.
   const StoredBlob* find_blob_for(const Link& link, const std::string& hash) const;
   void keep_alive(Connection& connection);
   // Once all that the answer rests on is durable.
   void answer(Connection& connection, Bytes encoded);
+
+  void replay(Connection& connection, const AskReplay& asked, bool may_mend);
+  void on_damaged_file(const std::string& file, const Error& error);
 
   AskRoom::Answer room() const;
   AskRoster::Answer roster_of(GuestId succession) const;
@@ -95,7 +100,9 @@ class Archiver {
   CopyVerifier verifier_;
   FeedServer feeds_;
   ReplayQueue replays_;
+  FileScrubber scrubber_{context_.loop, *store_, std::bind_front(&Archiver::on_damaged_file, this)};
   std::optional<SiteWatcher> site_;
+  std::optional<Refiller> refiller_;
   std::unique_ptr<Listener> listener_;
   Connections connections_;
 };

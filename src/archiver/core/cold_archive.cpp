@@ -164,6 +164,18 @@ void ColdArchive::fetch(Network& network, const GuestSpec& spec, const Member& h
       host::TreeFetch::Order{entry.shelf.base_for_fetch(), {{cold::kRootPosition, root}}}, take);
 }
 
+void ColdArchive::on_adopted(GuestId succession) {
+  if (!entries_.contains(succession)) return;
+  Entry& entry = entry_of(succession);
+  entry.wants_fetch = false;
+  entry.shelf.stored = entry.shelf.fetched = nullptr;
+  for (const LogRun& run : store_.catalog().find(succession)->runs) {
+    for (const ReplayBase& base : run.bases) {
+      if (base.has_cold_pages()) entry.shelf.stored = version_of(succession, base.cold);
+    }
+  }
+}
+
 bool ColdArchive::is_fetching(GuestId succession) const {
   return entries_.contains(succession) && entries_.at(succession).fetch;
 }

@@ -35,6 +35,8 @@ class ColdArchive {
   using OnFetched = std::function<void(std::optional<storage::ColdRoot>)>;
   void fetch(Network& network, const GuestSpec& spec, const Member& host,
              const cold::PageHash& root, OnFetched done);
+  // The catalog has taken runs from another archiver, whose pages have just been read.
+  void on_adopted(GuestId succession);
   bool is_fetching(GuestId succession) const;
   // Rot has been found, which the next fetch mends.
   bool wants_fetch(GuestId succession) const;

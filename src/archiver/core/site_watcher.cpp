@@ -31,6 +31,7 @@ SiteWatcher::SiteWatcher(const cluster::Context& context, cluster::ArchiverRecor
                          ArchiveStore& store, Seal seal)
     : context_(context),
       own_key_(keys::kArchivers + self.id),
+      self_(self),
       store_(store),
       seal_(std::move(seal)),
       mirror_(context, keys::kState, std::bind_front(&SiteWatcher::follow, this)),
@@ -50,6 +51,23 @@ bool SiteWatcher::is_registered() const {
   return !site().empty() && mirror_.get(own_key_).value == own_record_;
 }
 
+OwnSet SiteWatcher::own_set() const {
+  OwnSet set{self_.id, self_.set_size};
+  if (!has_current_peers_) return set;
+  for (const Store::Item& item : mirror_.under(keys::kArchivers)) {
+    const auto other = cluster::parse_record<cluster::ArchiverRecord>(item.value.value_or(""));
+    if (!other || other->set != self_.set || other->id == self_.id) continue;
+    set.size = std::max<size_t>(set.size, other->set_size);
+    set.peers.push_back({other->id, other->address});
+  }
+  return set;
+}
+
+bool SiteWatcher::lists(GuestId succession) const {
+  return std::ranges::any_of(
+      guests_, [&](const auto& guest) { return guest.second.succession == succession; });
+}
+
 void SiteWatcher::register_self() {
   register_timer_->set(context_.loop.now() + kRegisterPeriod);
   // The leader's pulse changes several times a second, unless the watch has stalled.
@@ -66,8 +84,11 @@ void SiteWatcher::follow(const std::vector<Store::Item>& changes) {
   bool has_changed = false;
   for (const Store::Item& item : changes) {
     if (item.key == keys::kFormat) {
-      if (const auto format = cluster::parse_record<cluster::FormatRecord>(item.value.value_or("")))
+      if (const auto format =
+              cluster::parse_record<cluster::FormatRecord>(item.value.value_or(""))) {
         context_.check_format(cluster_format_from(format->number));
+        has_current_peers_ = knows_all_messages(Format{format->number});
+      }
     }
     has_changed |= item.key == keys::kSite || cluster::LastingRecords::covers(item.key) ||
                    item.key.starts_with(keys::kSpecs);

@@ -6,6 +6,7 @@
 
 #pragma once
 
+#include "archiver/core/refill_terms.h"
 #include "archiver/store/archive_store.h"
 #include "cluster/membership/lasting_records.h"
 #include "cluster/membership/lineage_memory.h"
@@ -22,6 +23,9 @@ class SiteWatcher {
               Seal seal);
 
   bool is_registered() const;
+  // It has no peers while the cluster's format lets an archiver be of an earlier release.
+  OwnSet own_set() const;
+  bool lists(GuestId succession) const;
   // Call it before any of that guest's log is confirmed. See WatchProgress.
   void on_fed(const GuestSpec& spec);
   // The later of this machine's and the leader's.
@@ -50,7 +54,9 @@ class SiteWatcher {
 
   const cluster::Context& context_;
   const std::string own_key_;
+  const cluster::ArchiverRecord self_;
   Bytes own_record_;
+  bool has_current_peers_ = false;
   ArchiveStore& store_;
   const Seal seal_;
   std::map<std::string, ListedGuest> guests_;

@@ -28,6 +28,13 @@ Result<> write_closing(Disk& disk, const Secret& key, const Catalog::Closing& cl
   return CatalogFile::write(disk, key, last_block, catalog);
 }
 
+std::vector<std::string> files_named_by(const CatalogChange& change) {
+  if (const auto* added = std::get_if<AddBase>(&change)) return {added->base.file};
+  if (const auto* blob = std::get_if<StoredBlob>(&change)) return {blob->file};
+  if (const auto* adopted = std::get_if<AdoptRuns>(&change)) return files_of_runs(adopted->runs);
+  return {};
+}
+
 }  // namespace
 
 ArchiveStore::ArchiveStore(Loop& loop, Disk& disk, Options options)
@@ -98,7 +105,7 @@ Result<> ArchiveStore::read_disk() {
 
   for (const auto& [file, size] : catalog_.files()) {
     closed_bytes_ += size;
-    recorded_files_.push_back(file);
+    recorded_files_.insert(file);
   }
   return {};
 }
@@ -138,11 +145,10 @@ std::string ArchiveStore::draw_name(std::string_view kind) {
 void ArchiveStore::record(CatalogChange change) {
   if (unwritten_.empty()) encode_to(unwritten_, ++last_block_);
   encode_to(unwritten_, change);
-  const size_t files_before = recorded_files_.size();
-  if (const auto* added = std::get_if<AddBase>(&change))
-    recorded_files_.push_back(added->base.file);
-  if (const auto* blob = std::get_if<StoredBlob>(&change)) recorded_files_.push_back(blob->file);
-  names_new_files_ |= recorded_files_.size() > files_before;
+  for (const std::string& file : files_named_by(change)) {
+    recorded_files_.insert(file);
+    names_new_files_ = true;
+  }
   catalog_.apply(std::move(change));
   request_commit();
 }
@@ -198,6 +204,12 @@ void ArchiveStore::commit() {
 
 // Closed files.
 
+void ArchiveStore::discard(const std::vector<std::string>& files) {
+  for (const std::string& file : files) {
+    if (!keeps(file)) std::ignore = disk_.remove(file);
+  }
+}
+
 void ArchiveStore::close_files() {
   TERCET_PROBE("archiver: wrote a catalog");
   is_closing_ = true;
@@ -211,11 +223,11 @@ void ArchiveStore::close_files() {
   const std::map<std::string, uint64_t> named = catalog_.files();
   std::erase_if(closing, [&](const auto& log) { return !named.contains(log.first); });
   std::erase_if(recorded_files_, [&](const std::string& file) { return named.contains(file); });
-  std::vector<std::string> unneeded;
+  std::set<std::string> unneeded;
   if (may_delete) unneeded.swap(recorded_files_);
   closed_bytes_ = 0;
   for (const auto& [file, size] : named) {
-    recorded_files_.push_back(file);
+    recorded_files_.insert(file);
     closed_bytes_ += size;
   }
 

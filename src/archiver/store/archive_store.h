@@ -45,6 +45,10 @@ class ArchiveStore {
   // Later, once all that has been recorded is in closed files.
   void when_closed(Task task);
   bool is_closing() const { return is_closing_; }
+  // Whether that closed file has been recorded, and is not yet to be deleted.
+  bool keeps(const std::string& file) const { return recorded_files_.contains(file); }
+  // Deletes those that it does not keep. That takes no time: their blocks are freed later.
+  void discard(const std::vector<std::string>& files);
   // No file is deleted while a copy of this lives.
   std::shared_ptr<const void> pin_files() const { return pin_; }
   bool are_files_pinned() const { return pin_.use_count() > 1; }
@@ -96,7 +100,7 @@ class ArchiveStore {
   std::vector<Task> awaiting_sync_;
   bool is_committing_ = false;  // Or about to.
 
-  std::vector<std::string> recorded_files_;  // Since the last catalog, which may not name them all.
+  std::set<std::string> recorded_files_;  // Since the last catalog, which may not name them all.
   size_t journal_bytes_ = 0;
   uint64_t closed_bytes_ = 0;
   RealTime aged_at_ = loop_.now();

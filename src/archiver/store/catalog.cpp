@@ -74,6 +74,32 @@ uint64_t LogRun::log_size_from(Index index) const {
   return size;
 }
 
+std::vector<std::string> files_of_runs(std::span<const LogRun> runs) {
+  std::vector<std::string> files;
+  for (const LogRun& run : runs) {
+    for (const ReplayBase& base : run.bases) files.push_back(base.file);
+    for (const ClosedLog& log : run.logs) files.push_back(log.file);
+  }
+  std::erase(files, "");
+  return files;
+}
+
+bool Succession::has_open_entries() const {
+  return std::ranges::any_of(runs, [](const LogRun& run) { return !run.open_entries.empty(); });
+}
+
+uint64_t Succession::bytes() const {
+  uint64_t files = 0, pages = 0;
+  for (const LogRun& run : runs) {
+    for (const ClosedLog& log : run.logs) files += log.size;
+    for (const ReplayBase& base : run.bases) {
+      files += base.size;
+      pages = std::max(pages, base.cold.file_size);
+    }
+  }
+  return files + pages;
+}
+
 std::optional<Catalog> Catalog::parse(const Printed& printed) {
   Catalog catalog;
   Decoder decoder{ByteView(printed.rest)};
@@ -118,6 +144,7 @@ void Catalog::apply(CatalogChange change) {
             run.spec = std::move(revised.spec);
           },
           [&](AddBase& added) { add_base(std::move(added)); },
+          [&](AdoptRuns& adopted) { adopt_runs(std::move(adopted)); },
           [&](const AskSeal& seal) {
             uint64_t& generation = succession(seal.succession).generation;
             generation = std::max(generation, seal.generation);
@@ -161,6 +188,18 @@ void Catalog::add_base(AddBase added) {
   if (run != runs.end()) run->bases.push_back(std::move(added.base));
 }
 
+void Catalog::adopt_runs(AdoptRuns adopted) {
+  Succession& own = succession(adopted.succession);
+  uint64_t number = own.runs.empty() ? 0 : own.runs.back().number;
+  std::erase_if(own.runs, [&](const LogRun& run) {
+    return std::ranges::count(adopted.kept, run.number) == 0;
+  });
+  for (LogRun& run : adopted.runs) own.runs.emplace_back(std::move(run)).number = ++number;
+  own.generation = std::max(own.generation, adopted.generation);
+  own.notes = std::move(adopted.notes);
+  own.unlisted_since = adopted.unlisted_since;
+}
+
 void Catalog::put_site(SiteRecords site) {
   std::set<GuestId> taken_over;
   for (const SiteRecords::Guest& guest : site.guests) taken_over.insert(guest.succession);
@@ -186,20 +225,23 @@ Catalog::Closing Catalog::close_logs(const std::function<std::string()>& draw_na
 
 // Retention.
 
-void Catalog::note_stops() {
+std::set<GuestId> Catalog::successions_with_recorded_stops() const {
   std::set<std::string_view> recorded;
   for (const auto& [id, site] : sites_) {
     for (const SiteRecords::Record& record : site.records) recorded.insert(record.key);
   }
-  for (auto& [id, each] : successions_) {
+  std::set<GuestId> stopped;
+  for (const auto& [id, each] : successions_) {
     if (each.runs.empty()) continue;
     const GuestSpec& spec = each.runs.back().spec;
-    if (recorded.contains(cluster::keys::stop(spec.tenant, spec.id))) each.notes.stopped = spec.id;
+    if (recorded.contains(cluster::keys::stop(spec.tenant, spec.id))) stopped.insert(id);
   }
+  return stopped;
 }
 
 void Catalog::grow_older(Duration passed) {
-  note_stops();
+  for (const GuestId id : successions_with_recorded_stops())
+    succession(id).notes.stopped = succession(id).runs.back().spec.id;
   const std::set<GuestId> listed = listed_successions();
   for (auto& [id, each] : successions_) {
     const bool was_stopped =
@@ -282,6 +324,24 @@ std::set<GuestId> Catalog::listed_successions() const {
   return listed;
 }
 
+std::map<GuestId, bool> Catalog::unlisted_successions() const {
+  const std::set<GuestId> listed = listed_successions(),
+                          stopped = successions_with_recorded_stops();
+  std::map<GuestId, bool> unlisted;
+  for (const auto& [id, each] : successions_) {
+    if (!listed.contains(id)) unlisted[id] = stopped.contains(id) || may_have_been_stopped(each);
+  }
+  return unlisted;
+}
+
+std::vector<StoredBlob> Catalog::modules_for(const Succession& succession) const {
+  std::vector<StoredBlob> modules;
+  for (const std::string& hash : modules_used_by(succession.runs)) {
+    if (const StoredBlob* blob = find_blob(hash)) modules.push_back(*blob);
+  }
+  return modules;
+}
+
 std::set<std::string> Catalog::modules_in_use() const {
   std::set<std::string> used;
   for (const auto& [id, each] : successions_) used.merge(modules_used_by(each.runs));
@@ -300,16 +360,7 @@ std::map<std::string, uint64_t> Catalog::bytes_beside_running_guests() const {
       const StoredBlob* blob = find_blob(module);
       if (blob && counted.emplace(tenant, module).second) sum += blob->size;
     }
-    if (listed.contains(id)) continue;
-    uint64_t pages = 0;
-    for (const LogRun& run : each.runs) {
-      for (const ClosedLog& log : run.logs) sum += log.size;
-      for (const ReplayBase& base : run.bases) {
-        sum += base.size;
-        pages = std::max(pages, base.cold.file_size);
-      }
-    }
-    sum += pages;
+    if (!listed.contains(id)) sum += each.bytes();
   }
   return bytes;
 }

@@ -67,6 +67,9 @@ struct LogRun {
                 calendar_origin, is_copy, has_ended, bases, logs, upgrades, agreed)
 };
 
+// Their snapshots and closed logs.
+std::vector<std::string> files_of_runs(std::span<const LogRun> runs);
+
 // What a catalog of format 4 lacks of a succession. See CatalogFile.
 struct SuccessionNotes {
   Roster roster;
@@ -81,6 +84,10 @@ struct Succession {
   std::vector<LogRun> runs;
   std::optional<WallTime> unlisted_since;  // No site has had a guest of it since.
   SuccessionNotes notes;
+
+  bool has_open_entries() const;
+  // Of its closed files and cold pages, without its modules.
+  uint64_t bytes() const;
   TERCET_FIELDS(id, generation, runs, unlisted_since)
 };
 
@@ -129,8 +136,19 @@ struct SetRoster {
   TERCET_FIELDS(succession, roster)
 };
 
+// Another archiver's runs take the place of this one's.
+struct AdoptRuns {
+  GuestId succession;
+  uint64_t generation = 0;
+  SuccessionNotes notes;
+  WallTime unlisted_since;
+  std::vector<uint64_t> kept;  // The numbers of own runs that stay, as they go further back.
+  std::vector<LogRun> runs;
+  TERCET_FIELDS(succession, generation, notes, unlisted_since, kept, runs)
+};
+
 using CatalogChange = std::variant<BeginRun, AppendEntries, ReviseSpec, AddBase, AskSeal,
-                                   StoredBlob, SiteRecords, EndRun, SetRoster>;
+                                   StoredBlob, SiteRecords, EndRun, SetRoster, AdoptRuns>;
 
 // From a base, as far as the log and the modules go. Valid until the catalog changes.
 struct ReplayRange {
@@ -169,6 +187,9 @@ class Catalog {
   const StoredBlob* find_blob(const std::string& hash) const;
   const std::map<std::string, StoredBlob>& blobs() const { return blobs_; }
   const std::map<std::string, SiteRecords>& sites() const { return sites_; }
+  // With whether each was stopped.
+  std::map<GuestId, bool> unlisted_successions() const;
+  std::vector<StoredBlob> modules_for(const Succession& succession) const;
   // By tenant: its modules, and the files of its guests that no site lists.
   std::map<std::string, uint64_t> bytes_beside_running_guests() const;
   // With their sizes.
@@ -189,10 +210,11 @@ class Catalog {
   Succession& succession(GuestId id);
   void begin_run(BeginRun begun);
   void add_base(AddBase added);
+  void adopt_runs(AdoptRuns adopted);
   void put_site(SiteRecords site);
   std::set<GuestId> listed_successions() const;
   std::set<std::string> modules_in_use() const;
-  void note_stops();
+  std::set<GuestId> successions_with_recorded_stops() const;
   void prune_runs(Succession& succession, WallTime now) const;
   void prune_blobs();
 

@@ -56,8 +56,10 @@ struct ArchiverView : NodeView {
   std::string tenant;  // To which its set is dedicated, if any.
   uint64_t guests = 0;
   uint64_t bytes = 0;
+  bool refilling = false;  // It may lack a stopped guest that another of its set has.
 
-  TERCET_FIELDS(id, machine, zone, pid, state, admin_url, newest_format, set, tenant, guests, bytes)
+  TERCET_FIELDS(id, machine, zone, pid, state, admin_url, newest_format, set, tenant, guests, bytes,
+                refilling)
 };
 
 struct ControllerView : NodeView {

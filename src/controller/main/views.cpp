@@ -143,8 +143,12 @@ api::GatewayView view(const GatewayStatus& gateway) {
 }
 
 api::ArchiverView view(const ArchiverStatus& archiver) {
-  return {view_node(archiver.record, archiver.up), archiver.record.set, archiver.record.tenant,
-          archiver.guests, archiver.bytes};
+  return {view_node(archiver.record, archiver.up),
+          archiver.record.set,
+          archiver.record.tenant,
+          archiver.guests,
+          archiver.bytes,
+          archiver.is_refilling};
 }
 
 api::ControllerView view(const ControllerStatus& controller) {

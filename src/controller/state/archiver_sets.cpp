@@ -96,9 +96,9 @@ std::vector<ArchiverStatus> ArchiverSets::status() const {
   for (const cluster::ArchiverRecord& record : records()) {
     const auto watch = watches_.find({record.id, record.address});
     const auto answer = watch == watches_.end() ? std::nullopt : watch->second.answer();
-    status.push_back(answer
-                         ? ArchiverStatus{record, true, answer->health.guests, answer->health.bytes}
-                         : ArchiverStatus{record});
+    status.push_back(answer ? ArchiverStatus{record, true, answer->health.guests,
+                                             answer->health.bytes, answer->is_refilling}
+                            : ArchiverStatus{record});
   }
   return status;
 }

@@ -159,6 +159,7 @@ struct ArchiverStatus {
   bool up = false;
   uint64_t guests = 0;
   uint64_t bytes = 0;
+  bool is_refilling = false;
 };
 
 struct ControllerStatus {

@@ -5,12 +5,12 @@
 namespace tercet::host {
 
 DiskScrubber::DiskScrubber(Loop& loop, std::function<std::vector<Step>()> list_files,
-                           std::function<uint64_t()> count_log_syncs)
+                           std::function<uint64_t()> count_log_syncs, Duration first_wait)
     : loop_(loop),
       list_files_(std::move(list_files)),
       count_log_syncs_(std::move(count_log_syncs)),
       timer_(loop.make_timer([this] { step(); })) {
-  timer_->set(loop.now() + kPeriod);
+  timer_->set(loop.now() + first_wait);
 }
 
 void DiskScrubber::stop() {

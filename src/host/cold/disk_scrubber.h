@@ -34,7 +34,7 @@ class DiskScrubber {
   using Step = std::function<void(const Done&)>;
 
   DiskScrubber(Loop& loop, std::function<std::vector<Step>()> list_files,
-               std::function<uint64_t()> count_log_syncs);
+               std::function<uint64_t()> count_log_syncs, Duration first_wait = kPeriod);
 
   void stop();
 

@@ -142,7 +142,8 @@ struct AskRoom {
     AskHealth::Answer health;
     uint64_t spare = 0;  // Free bytes, less a reserve for the logs of the guests that run.
     std::vector<Use> uses;
-    TERCET_FIELDS(health, spare, uses)
+    bool is_refilling = false;  // It may lack a stopped guest that another of its set has.
+    TERCET_FIELDS(health, spare, uses, is_refilling)
   };
   TERCET_FIELDS()
 };
@@ -254,10 +255,61 @@ struct ReadColdPages {
   TERCET_FIELDS(origin)
 };
 
+// The archivers of a set ask each other the next four: see archiver/core/refiller.h.
+
+struct CopySummary {
+  GuestId succession;
+  uint64_t generation = 0;  // Older ones are refused.
+  ReplayPoint replayable;
+  bool is_copy = false;  // As in SuccessionSummary.
+  Roster roster;
+  bool is_stopped = false;
+  Duration stopped_for{};
+  WallTime oldest;  // Of its snapshots.
+  uint64_t bytes = 0;
+  bool has_damaged_runs = false;
+  bool has_damaged_module = false;
+
+  bool is_damaged() const { return has_damaged_runs || has_damaged_module; }
+  TERCET_FIELDS(succession, generation, replayable, is_copy, roster, is_stopped, stopped_for,
+                oldest, bytes, has_damaged_runs, has_damaged_module)
+};
+
+// The successions that no site lists, and no gateway feeds.
+struct AskUnlisted {
+  using Answer = std::vector<CopySummary>;
+  TERCET_FIELDS()
+};
+
+// The answer is a StoredRuns. Any number of ReadFile may follow on its link.
+struct ReadRuns {
+  GuestId succession;
+  TERCET_FIELDS(succession)
+};
+
+// A piece of a closed file, as it is on the disk.
+struct ReadFile {
+  struct Answer {
+    Bytes bytes;
+    bool is_last = true;
+    TERCET_FIELDS(bytes, is_last)
+  };
+  std::string name;
+  uint64_t offset = 0;
+  TERCET_FIELDS(name, offset)
+};
+
+// By host/cold/tree_exchange.h.
+struct ReadStoredPages {
+  GuestId succession;
+  TERCET_FIELDS(succession)
+};
+
 struct ArchiverHello {
   std::string to;  // Addresses are reused, and one disk must never be counted as two.
   std::variant<FeedLink, AskHealth, AskSuccessions, AskSeal, AskReplay, AskFormerSites, ReadBlob,
-               AskCaughtUp, ReadColdPages, AskRoom, AskRoster>
+               AskCaughtUp, ReadColdPages, AskRoom, AskRoster, AskUnlisted, ReadRuns, ReadFile,
+               ReadStoredPages>
       purpose;
   TERCET_FIELDS(to, purpose)
 };

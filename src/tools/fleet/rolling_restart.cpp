@@ -33,6 +33,10 @@ Result<> check_whole(const client::Cluster& cluster) {
     if (guest.archive.behind.empty()) continue;
     return fail("the archiver {} is behind {}", guest.archive.behind.front(), guest.name);
   }
+  for (const api::ArchiverView& archiver : status->archivers) {
+    if (archiver.refilling)
+      return fail("the archiver {} has yet to fetch its set's stopped guests", archiver.id);
+  }
   const auto faults = find_etcd_faults(cluster, *status);
   TERCET_TRY(faults);
   if (!faults->empty()) return fail("{}", faults->front());

@@ -1,0 +1,74 @@
+#include "archiver/core/file_scrubber.h"
+
+#include "common/runtime/offload.h"
+
+namespace tercet::archive {
+
+FileScrubber::FileScrubber(Loop& loop, ArchiveStore& store, OnDamage on_damage)
+    : loop_(loop),
+      store_(store),
+      on_damage_(std::move(on_damage)),
+      pace_(
+          loop, std::bind_front(&FileScrubber::list_steps, this),
+          [this] { return store_.last_block(); }, /*first_wait=*/3s) {}
+
+bool FileScrubber::is_damaged(const LogRun& run) const {
+  const auto has_damage = [this](const auto& part) { return is_damaged(part.file); };
+  return std::ranges::any_of(run.bases, has_damage) || std::ranges::any_of(run.logs, has_damage);
+}
+
+bool FileScrubber::has_damaged_module(const Succession& succession) const {
+  return !damaged_.empty() &&
+         std::ranges::any_of(store_.catalog().modules_for(succession),
+                             [this](const StoredBlob& module) { return is_damaged(module.file); });
+}
+
+std::vector<host::DiskScrubber::Step> FileScrubber::list_steps() {
+  constexpr uint64_t kCostOfOpening = 64 << 10;
+  std::erase_if(damaged_, [this](const std::string& file) { return !store_.keeps(file); });
+  std::vector<host::DiskScrubber::Step> steps;
+  for (const auto& item : store_.catalog().files()) {
+    steps.emplace_back([this, item](const host::DiskScrubber::Done& done) {
+      const uint64_t cost = store_.keeps(item.first) ? item.second + kCostOfOpening : 0;
+      scrub(item.first, [done, cost] { done(cost, /*is_finished=*/true); });
+    });
+  }
+  return steps;
+}
+
+void FileScrubber::scrub_now(GuestId succession, Task done) {
+  const Succession* known = store_.catalog().find(succession);
+  scrub_each(known ? store_.catalog().files_of(*known) : std::set<std::string>(), std::move(done));
+}
+
+void FileScrubber::scrub_each(std::set<std::string> files, Task done) {
+  if (files.empty()) return done();
+  const std::string first = files.extract(files.begin()).value();
+  scrub(first,
+        [this, files = std::move(files), done = std::move(done)] { scrub_each(files, done); });
+}
+
+void FileScrubber::scrub(const std::string& file, Task done) {
+  if (!store_.keeps(file)) return loop_.defer(lifetime_.guard(std::move(done)));
+  offload(
+      loop_, Lane::kBulk,
+      [&disk = store_.disk(), key = store_.key(), file] {
+        return verify_sealed_file(disk, key, file);
+      },
+      lifetime_.guard([this, file, done = std::move(done),
+                       may_be_unwritten = store_.is_closing()](const Result<>& sound) {
+        if (sound) {
+          damaged_.erase(file);
+        } else if (!store_.keeps(file)) {
+          store_.discard({file});  // To open it has made it anew.
+        } else if (may_be_unwritten) {
+          return store_.when_closed(lifetime_.guard([this, file, done] { scrub(file, done); }));
+        } else {
+          damaged_.insert(file);
+          on_damage_(file, sound.error());
+        }
+        done();
+      }));
+}
+
+}  // namespace tercet::archive

@@ -1,0 +1,132 @@
+"""The archivers of a set keep each other's copies of stopped guests whole."""
+
+import shutil
+
+from harness import wait_until
+from ledgers import LARGE, PAYMENTS, LargeLedgerTest
+from sites import SiteTest, flip_a_bit
+
+
+class RefillTest(SiteTest):
+    def is_refilling(self, archiver):
+        return next(each for each in self.cluster.status()["archivers"] if each["id"] == archiver).get("refilling")
+
+    def restart(self, archiver, flags=()):
+        self.launch(archiver, flags=flags)
+        wait_until(f"{archiver} is refilled", lambda: not self.is_refilling(archiver))
+
+    def empty(self, archiver):
+        self.end(archiver)
+        shutil.rmtree(self.archive_of(archiver))
+
+    def await_line(self, archiver, words):
+        wait_until(f"{archiver} says: {words}", lambda: words in self.log_of(archiver).read_text())
+
+    def stop_till(self):
+        self.cluster.deploy("till")
+        self.pay()
+        self.await_archived()
+        self.cluster.run("stop", "till", "--yes")
+
+
+class EmptyDisks(RefillTest):
+    def test_archivers_that_lose_their_disks_in_turn_refill_each_other(self):
+        self.start(hosts=3, archivers=3)
+        self.stop_till()
+        for archiver in ("a1", "a2", "a3"):
+            self.empty(archiver)
+            self.restart(archiver)
+        self.assertRestores(1)
+
+    def test_a_copy_of_the_archiver_that_was_behind_is_no_witness(self):
+        self.start(hosts=3, archivers=3).deploy("till")
+        self.pay()
+        self.await_archived()
+        self.end("a3")
+        self.pay()
+        self.cluster.run("stop", "till", "--yes")
+        self.end("a2")
+        self.empty("a1")
+        self.launch("a3")
+        self.launch("a1")
+        self.await_line("a1", "fetched the stopped guest till from a3")
+        self.assertTrue(self.is_refilling("a1"))
+        self.assertRefused(self.restore(), "1 of the 3 archivers")
+        self.launch("a2")
+        self.restart("a1")
+        self.end("a2")
+        self.assertRestores(2)
+
+    def test_archivers_that_are_replaced_in_turn_hand_a_stopped_guest_on(self):
+        self.start(hosts=3, archivers=6)
+        self.forget("a4", "a5", "a6")
+        self.launch("a1", "a2", "a3", flags=["--set=one"])
+        self.stop_till()
+        for old, new in (("a1", "a4"), ("a2", "a5"), ("a3", "a6")):
+            self.forget(old)
+            self.restart(new, flags=["--set=one"])
+        self.assertRestores(1)
+
+    def test_a_roll_waits_for_an_archiver_that_cannot_hear_the_others(self):
+        cluster = self.start(hosts=3, archivers=3, machines=3)
+        self.stop_till()
+        cluster.run("inject", "a2", "--delay=10s", "--peer=a1")
+        self.empty("a1")
+        self.launch("a1")
+        rolled = cluster.run("roll", "--machine=m2", "--run=false", "--patience=1s", check=False)
+        self.assertRefused(rolled, "a1 has yet to fetch")
+
+
+class Rot(RefillTest):
+    def test_a_restore_mends_what_it_needs_from_the_other_archivers(self):
+        self.start(hosts=3, archivers=3)
+        self.stop_till()
+        self.launch("a1", "a2", "a3", flags=["--close-every=1s"])
+        for archiver in ("a1", "a2", "a3"):
+            self.await_catalogs(archiver, 1)
+        for archiver, pattern in (("a1", "blob-*"), ("a2", "blob-*"), ("a3", "entries-*")):
+            flip_a_bit(next(self.archive_of(archiver).glob(pattern)))
+        self.assertRestores(1)
+
+
+class Scrubbing(RefillTest):
+    def test_rot_is_mended_unasked_for_stopped_and_running_guests(self):
+        self.start(hosts=5, archivers=3)
+        self.launch("a1", flags=["--close-every=1s"])
+        self.stop_till()
+        self.await_catalogs("a1", 2)
+        of_till = list(self.archive_of("a1").glob("entries-*"))
+        self.cluster.deploy("other", "payments")
+        self.await_archived()
+        self.await_catalogs("a1", 2)
+        rotten = [file for file in self.archive_of("a1").glob("entries-*") if not file.suffix]
+        self.assertTrue(0 < len(of_till) < len(rotten))
+        for file in rotten:
+            flip_a_bit(file)
+        self.launch("a1", flags=["--close-every=1s"])  # Its first round comes sooner than the next would.
+        wait_until("it has a snapshot of the guest that runs",
+                   lambda: any(not file.suffix for file in self.archive_of("a1").glob("snapshot-*")))
+        wait_until("it has replaced the other's log", lambda: not any(file.exists() for file in of_till))
+        self.await_catalogs("a1", 1)
+        self.lose_site()
+        self.open_new_site("a1")
+        self.assertRestores(1, "--force")
+        self.cluster.run("restore", "other", "--from-archive", "--force")
+
+
+class Ledgers(LargeLedgerTest, RefillTest):
+    def test_a_large_ledger_is_fetched_with_its_blocks_and_again_if_those_are_lost(self):
+        cluster = self.start(hosts=3, archivers=3)
+        self.open_ledger(*LARGE)
+        cluster.run("restore", "books", "--from-archive", "--replace")  # So the archive has a snapshot.
+        self.await_archived()
+        cluster.run("stop", "books", "--yes")
+        self.empty("a1")
+        self.restart("a1")
+        self.end("a1")
+        [pages] = self.archive_of("a1").glob("pages-*")
+        pages.unlink()
+        self.restart("a1")
+        self.end("a2", "a3")
+        cluster.run("restore", "books", "--from-archive", "--force")
+        self.check_ledger(PAYMENTS)
