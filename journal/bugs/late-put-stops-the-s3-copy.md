@@ -10,6 +10,6 @@ Found by: the project's `s3.ledgers_in_s3`, once.
 
 **Mend.** It remembers its last several hundred.
 
-**Test.** None of its own yet. It needs a store that applies a PUT late.
+**Test.** `test_a_catalog_that_takes_effect_after_later_ones_is_replaced`
 
 **Cost.** Up to 64 KiB are written with each catalog.

@@ -23,9 +23,9 @@ class Outages(SiteTest):
 
 class CopiesInS3(BucketTest):
     @open_bug
-    def test_a_guest_whose_stop_the_copy_lacks_does_not_serve_again(self):
+    def test_a_guest_that_was_stopped_in_an_outage_of_s3_does_not_serve_again(self):
         self.open_till()
-        self.launch("a1", flags=["--close-every=1h"])
+        self.bucket.failure = lambda method, _: method == "PUT" and 403
         self.pay()
         self.cluster.run("stop", "till", "--yes")
         self.restore_from_s3()

@@ -148,6 +148,19 @@ class Sites(ChoiceTest):
         self.assertEqual(self.names(), ["earlier", "till"])
         self.assertEqual(self.pay(), 2)
 
+    def test_a_stop_that_no_archiver_saw_in_etcd_stands(self):
+        cluster = self.start(hosts=7, archivers=3)
+        for name in ("earlier", "till"):
+            cluster.deploy(name)
+        self.await_archived()
+        self.cut_from_etcd("a1", "a2", "a3")
+        cluster.deploy("unseen")
+        for name in ("till", "unseen"):
+            cluster.run("stop", name, "--yes")
+        self.lose_site()
+        cluster.run("restore", "--site")
+        self.assertEqual(self.names(), ["earlier"])
+
     def test_but_not_if_another_archiver_saw_its_stop(self):
         cluster = self.start(hosts=7, archivers=3)
         cluster.deploy("earlier")

@@ -37,6 +37,35 @@ class Stores(BucketTest):
         self.await_copy()
         self.assertTrue(self.bucket.objects[module])
 
+    def test_a_catalog_that_takes_effect_after_later_ones_is_replaced(self):
+        self.open_till()
+        late = self.bucket.objects["catalog"]
+        self.pay()
+        self.await_copy()
+        self.end("a1")
+        self.bucket.objects["catalog"] = late
+        self.launch("a1")
+        self.await_copy()
+        self.restore_from_s3()
+        self.assertEqual(self.pay(), 3)
+
+
+class Stops(BucketTest):
+    def test_a_stop_is_in_the_copy_when_it_is_answered(self):
+        self.open_till()
+        self.launch("a1", flags=["--close-every=1h"])
+        self.pay()
+        self.cluster.run("stop", "till", "--yes")
+        self.restore_from_s3()
+        self.assertFalse(self.cluster.guest("till"))
+        self.assertRestores(2, "--force")
+
+    def test_a_store_that_fails_does_not_forbid_a_stop(self):
+        self.cluster.deploy("till")
+        self.bucket.failure = lambda method, _: method == "PUT" and 403
+        self.cluster.run("stop", "till", "--yes")
+        wait_until("it says so", lambda: "S3 still lacks the stop" in self.log_of("a1").read_text())
+
 
 class Folders(BucketTest):
     def test_a_lost_file_holds_up_no_other_guest(self):

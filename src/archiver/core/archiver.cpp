@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kMaxArchiverConnections = 4096;
 constexpr Duration kSilentAskerLimit = 30s;
 constexpr Duration kLastEntriesPatience = 1500ms;
+constexpr Duration kCopyOfStopPatience = 10s;
 
 template <class... Questions>
 bool asks_one_of(const ArchiverHello& hello) {
@@ -140,6 +141,7 @@ bool Archiver::greet(Connections::iterator connection, const ArchiverHello& hell
           },
           [&](const AskSeal& asked) { seal_when_fed(*connection, asked); },
           [&](const AskCaughtUp& asked) { answer_when_caught_up(*connection, asked); },
+          [&](const StopNotice& stop) { take_stop(*connection, stop); },
           [&](const AskFormerSites&) { answer(*connection, encode(site_->former_sites())); },
           [&](const AskReplay& asked) {
             keep_alive(*connection);
@@ -318,7 +320,7 @@ void Archiver::seal_when_fed(Connection& connection, const AskSeal& asked) {
     return answer(connection, encode(seal(asked)));
   feeds_.tell_of_seal(asked.succession);
   answer_when(
-      connection, [this, asked] { return !feeds_.follows(asked.succession); },
+      connection, kLastEntriesPatience, [this, asked] { return !feeds_.follows(asked.succession); },
       [this, asked] { return encode(seal(asked)); });
 }
 
@@ -337,19 +339,38 @@ AskCaughtUp::Answer Archiver::check_caught_up(const AskCaughtUp& asked) {
 
 void Archiver::answer_when_caught_up(Connection& connection, const AskCaughtUp& asked) {
   answer_when(
-      connection, [this, asked] { return check_caught_up(asked).has_caught_up; },
+      connection, kLastEntriesPatience,
+      [this, asked] { return check_caught_up(asked).has_caught_up; },
       [this, asked] { return encode(check_caught_up(asked)); });
 }
 
-void Archiver::answer_when(Connection& connection, const std::function<bool()>& is_time,
+void Archiver::take_stop(Connection& connection, const StopNotice& stop) {
+  site_->on_stopped(stop);
+  if (!options_.copied_through) return answer(connection, encode(true));
+  keep_alive(connection);
+  store_->when_closed(connection.lifetime.guard([this, &connection, guest = stop.guest] {
+    const auto is_copied = [this, closed = context_.loop.now()] {
+      return options_.copied_through() > closed;
+    };
+    answer_when(connection, kCopyOfStopPatience, is_copied, [this, is_copied, guest] {
+      if (!is_copied()) context_.log(fmt::format("S3 still lacks the stop of guest {}", guest));
+      return encode(is_copied());
+    });
+  }));
+}
+
+void Archiver::answer_when(Connection& connection, Duration patience,
+                           const std::function<bool()>& is_time,
                            const std::function<Bytes()>& make_answer) {
-  const RealTime until = context_.loop.now() + kLastEntriesPatience;
-  connection.heartbeat = context_.loop.make_timer([this, &connection, is_time, make_answer, until] {
+  const RealTime until = context_.loop.now() + patience;
+  connection.next_look = context_.loop.make_timer([this, &connection, is_time, make_answer, until] {
     const RealTime now = context_.loop.now();
-    if (!is_time() && now < until) return connection.heartbeat->set(now + 5ms);
+    if (!is_time() && now < until) return connection.next_look->set(now + 5ms);
+    connection.patience->set(now + kSilentAskerLimit);
+    connection.heartbeat.reset();
     answer(connection, make_answer());
   });
-  connection.heartbeat->set(context_.loop.now());
+  connection.next_look->set(context_.loop.now());
 }
 
 AskSeal::Answer Archiver::seal(const AskSeal& asked) {

@@ -28,6 +28,8 @@ class Archiver {
     cold::CacheLimits cold_cache;
     // See AskRoom.
     std::function<uint64_t()> spare_bytes = [] { return UINT64_MAX; };
+    // S3 has every catalog that was written before this time. Null without S3.
+    std::function<RealTime()> copied_through;
     // Turns the address that was bound into the one at which other nodes reach it.
     std::function<Address(const Address& bound)> advertise = std::identity();
   };
@@ -53,6 +55,7 @@ class Archiver {
     std::optional<host::TreeGiver> cold_giver;
     std::unique_ptr<Timer> patience;
     std::unique_ptr<Timer> heartbeat;  // While a replay or a seal is awaited.
+    std::unique_ptr<Timer> next_look;
     Lifetime lifetime;
   };
   using Connections = std::list<Connection>;
@@ -83,9 +86,10 @@ class Archiver {
   bool may_grant(const AskSeal& asked) const;
   AskCaughtUp::Answer check_caught_up(const AskCaughtUp& asked);
   void answer_when_caught_up(Connection& connection, const AskCaughtUp& asked);
-  // Or after a second or two.
-  void answer_when(Connection& connection, const std::function<bool()>& is_time,
+  // Or when the `patience` is over.
+  void answer_when(Connection& connection, Duration patience, const std::function<bool()>& is_time,
                    const std::function<Bytes()>& make_answer);
+  void take_stop(Connection& connection, const StopNotice& stop);
   void seal_when_fed(Connection& connection, const AskSeal& asked);
   AskSeal::Answer seal(const AskSeal& asked);
 

@@ -125,19 +125,29 @@ void SiteWatcher::on_fed(const GuestSpec& spec) {
   const SiteRecords::Guest guest{spec.name, succession_of(spec)};
   const SiteRecords* present = nullptr;
   for (const auto& [id, each] : store_.catalog().sites()) {
-    if (std::ranges::count(each.guests, guest) > 0) return;
+    // The stop of its predecessor, which another archiver may know of, must not pass for its own.
+    if (std::ranges::count(each.guests, guest) > 0 && (id != site() || spec.id == guest.succession))
+      return;
     // It may have started again since it last reached etcd.
     if (site().empty() ? !present || each.written > present->written : id == site())
       present = &each;
   }
   if (!present) return;
   WatchProgress progress = WatchProgress::of(*present);
-  if (spec.id <= std::max(progress.last_seen, pulse().last_guest)) return;
+  if (spec.id <= std::max(progress.last_seen, pulse().last_guest) ||
+      std::ranges::count(progress.unseen, spec.id, &WatchProgress::Unseen::id) > 0)
+    return;
   progress.unseen.push_back({spec.id, guest});
   has_unseen_ = true;
   SiteRecords amended = *present;
   std::move(progress).store_in(amended);
   store_.record(std::move(amended));
+}
+
+void SiteWatcher::on_stopped(const StopNotice& stop) {
+  if (stop.revision <= mirror_.revision()) return;
+  unseen_stops_.push_back(stop);
+  record_site();
 }
 
 // This archiver was away while those guests were listed here.
@@ -200,7 +210,9 @@ void SiteWatcher::record_site() {
   WatchProgress progress =
       before == sites.end() ? WatchProgress{} : WatchProgress::of(before->second);
   progress.last_seen = pulse().last_guest;
-  has_unseen_ = !progress.unseen.empty();
+  std::erase_if(unseen_stops_, [&](const auto& stop) { return stop.revision <= now.revision; });
+  progress.stops = unseen_stops_;
+  has_unseen_ = !progress.unseen.empty() || !progress.stops.empty();
   std::move(progress).store_in(now);
   if (before == sites.end() || before->second.records != now.records ||
       before->second.guests != now.guests) {

@@ -28,6 +28,8 @@ class SiteWatcher {
   bool lists(GuestId succession) const;
   // Call it before any of that guest's log is confirmed. See WatchProgress.
   void on_fed(const GuestSpec& spec);
+  // Requires: is_registered().
+  void on_stopped(const StopNotice& stop);
   // The later of this machine's and the leader's.
   WallTime latest_calendar() const;
   std::vector<SiteRecords> former_sites() const;
@@ -61,6 +63,8 @@ class SiteWatcher {
   const Seal seal_;
   std::map<std::string, ListedGuest> guests_;
   bool has_unseen_ = false;
+  // Not read back from the disk: the next process begins with a listing, perhaps of an older etcd.
+  std::vector<StopNotice> unseen_stops_;
   cluster::Mirror mirror_;
   cluster::LastingRecords lasting_{context_, mirror_};
   cluster::LineageMemory lineages_;

@@ -53,6 +53,7 @@ class ArchiverRole final : public node::NodeRole {
     options.store.on_failure = [this](const Error& error) {
       node_.give_up({fmt::format("the disk failed: {}. Mend it, then restart", error.message)});
     };
+    if (*s3) options.copied_through = [this] { return s3_copy_->copied_through(); };
     auto archiver = Archiver::open(node_.context(), self(), *disk_, std::move(options));
     TERCET_TRY(archiver);
     archiver_ = std::move(*archiver);

@@ -259,14 +259,25 @@ Refusal Stopper::explain(const Guest& guest, const Stop& stop) const {
       .value();
 }
 
+Done<> Stopper::after_telling_archivers(const Guest& guest, Done<> done) {
+  if (!archive::knows_all_messages(parts_.state.format())) return done;
+  return [this, alive = lifetime_.observe(), archivers = guest.assignment().archivers,
+          succession = succession_of(guest.record.spec), id = guest.id(),
+          done = std::move(done)](const Outcome<>& stopped) {
+    if (!stopped || alive.expired()) return done(stopped);
+    notices_.tell(archivers, {succession, id, parts_.chain.revision()}, [done] { done({}); });
+  };
+}
+
 void Stopper::finish(const Guest& guest, Order order) {
   Action action{"stop", guest.name(), guest.tenant()};
   std::string name = action.subject;
+  Done<> done = after_telling_archivers(guest, std::move(order.done));
   parts_.chain.together([&] {
     remove(guest, order.terms.final_state);
     parts_.actions.note(order.by, std::move(action));
   });
-  parts_.chain.when_committed([done = std::move(order.done),
+  parts_.chain.when_committed([done = std::move(done),
                                name = std::move(name)](const Outcome<>& committed) {
     if (committed) return done({});
     done(refuse(Refusal::Kind::kUnavailable,
@@ -295,6 +306,7 @@ void Stopper::withdraw_all(const Refusal& why) {
 }
 
 void Stopper::fail_all(const Refusal& why) {
+  notices_.give_up();
   for (const auto& [id, stop] : std::exchange(stops_, {})) stop.order.done(tl::unexpected(why));
   for (const auto& [id, order] : std::exchange(catching_up_, {})) order.done(tl::unexpected(why));
 }

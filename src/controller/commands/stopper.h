@@ -20,6 +20,7 @@
 
 #include "common/runtime/lifetime.h"
 #include "controller/commands/archive_wait.h"
+#include "controller/commands/stop_notices.h"
 #include "controller/commands/stop_terms.h"
 #include "controller/reconcile/gateway_reconciler.h"
 #include "controller/state/action_log.h"
@@ -108,6 +109,7 @@ class Stopper {
   void note_seats(const Guest& guest, Stop& stop) const;
   bool is_fenced(const Guest& guest, const Stop& stop) const;
   Refusal explain(const Guest& guest, const Stop& stop) const;
+  Done<> after_telling_archivers(const Guest& guest, Done<> done);
   void finish(const Guest& guest, Order order);
   void withdraw(GuestId id, const Refusal& why);
 
@@ -116,6 +118,7 @@ class Stopper {
   std::map<GuestId, Stop> stops_;
   std::map<GuestId, Order> catching_up_;  // These are not fenced, unless they are held.
   std::map<GuestId, bool> held_;          // With whether that was forced.
+  StopNotices notices_{context_};
   Lifetime lifetime_;
 };
 

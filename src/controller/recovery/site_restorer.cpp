@@ -32,9 +32,7 @@ std::vector<archive::SiteRecords> newest_copies(
     auto progress = archive::WatchProgress::of(site);
     for (const auto& [archiver, copies] : answers) {
       const auto copy = std::ranges::find(copies, site.site, &archive::SiteRecords::site);
-      if (copy != copies.end())
-        std::ranges::move(archive::WatchProgress::of(*copy).unseen,
-                          std::back_inserter(progress.unseen));
+      if (copy != copies.end()) progress.merge(archive::WatchProgress::of(*copy));
     }
     std::move(progress).store_in(site);
     std::erase_if(site.guests, [&](const auto& guest) {

@@ -235,6 +235,15 @@ struct SiteRecords {
   TERCET_FIELDS(site, revision, written, records, guests)
 };
 
+// The guest has left etcd at that revision. The answer awaits the copy in S3, for some seconds.
+struct StopNotice {
+  using Answer = bool;  // Whether the copy, if there is one, has it too.
+  GuestId succession;
+  GuestId guest;
+  int64_t revision = 0;
+  TERCET_FIELDS(succession, guest, revision)
+};
+
 // Of the clusters that the archiver served before its present one.
 struct AskFormerSites {
   using Answer = std::vector<SiteRecords>;
@@ -309,7 +318,7 @@ struct ArchiverHello {
   std::string to;  // Addresses are reused, and one disk must never be counted as two.
   std::variant<FeedLink, AskHealth, AskSuccessions, AskSeal, AskReplay, AskFormerSites, ReadBlob,
                AskCaughtUp, ReadColdPages, AskRoom, AskRoster, AskUnlisted, ReadRuns, ReadFile,
-               ReadStoredPages>
+               ReadStoredPages, StopNotice>
       purpose;
   TERCET_FIELDS(to, purpose)
 };
