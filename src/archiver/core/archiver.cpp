@@ -346,6 +346,7 @@ void Archiver::answer_when_caught_up(Connection& connection, const AskCaughtUp& 
 
 void Archiver::take_stop(Connection& connection, const StopNotice& stop) {
   site_->on_stopped(stop);
+  refiller_->on_stopped(stop.succession);
   if (!options_.copied_through) return answer(connection, encode(true));
   keep_alive(connection);
   store_->when_closed(connection.lifetime.guard([this, &connection, guest = stop.guest] {

@@ -81,10 +81,16 @@ void Refiller::after_next_round(Task task) {
   if (!poll_) next_round_->set(parts_.loop.now());
 }
 
+void Refiller::on_stopped(GuestId succession) {
+  const std::optional<CopySummary> own = summarize(succession);
+  if (!own || own->is_copy) is_refilling_ = has_missed_a_guest_ = true;
+}
+
 void Refiller::begin_round() {
   if (!parts_.site.is_registered())
     return next_round_->set(parts_.loop.now() + kRegistrationLookPeriod);
   awaiting_this_round_ = std::exchange(awaiting_next_round_, {});
+  has_missed_a_guest_ = false;
   set_ = parts_.site.own_set();
   poll_ = ArchiverPoll::ask(parts_.loop, parts_.network, set_.peers, AskUnlisted{},
                             kPeerListPatience, std::bind_front(&Refiller::plan, this));
@@ -121,7 +127,10 @@ void Refiller::work() {
       return !each.copy.is_damaged() && ((own && own->has_damaged_module) ||
                                          terms_of_refill(set_, own, each.copy, job.copies));
     };
-    is_incomplete_ |= std::ranges::any_of(job.copies, is_better) && !is_in_use(id);
+    // One that has not offered the guest may only be late to hear of its stop.
+    const bool awaits_witness = own && own->is_copy && job.copies.size() < set_.peers.size();
+    is_incomplete_ |=
+        (awaits_witness || std::ranges::any_of(job.copies, is_better)) && !is_in_use(id);
   }
   end_round();
 }
@@ -194,7 +203,7 @@ Result<> Refiller::adopt(const Job& job, const PeerCopy& source, StoredRuns stor
 
 void Refiller::end_round() {
   poll_.reset();
-  is_refilling_ = is_incomplete_;
+  is_refilling_ = is_incomplete_ || has_missed_a_guest_;
   next_round_->set(parts_.loop.now() + (awaiting_next_round_.empty() ? kRefillPeriod : 0s));
   for (const Task& task : std::exchange(awaiting_this_round_, {})) task();
 }

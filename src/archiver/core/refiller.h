@@ -30,6 +30,8 @@ class Refiller {
   bool is_refilling() const { return is_refilling_ && !parts_.site.own_set().peers.empty(); }
   // Calls `task` at the end of a round that begins now, or after the present one.
   void after_next_round(Task task);
+  // The stop may have gone ahead on the others' word.
+  void on_stopped(GuestId succession);
   bool is_damaged(GuestId succession) const;
 
   // What the others are told. Runs are given only once they are in closed files.
@@ -55,6 +57,7 @@ class Refiller {
   const Dependencies parts_;
   const std::unique_ptr<Timer> next_round_;
   bool is_refilling_ = true;
+  bool has_missed_a_guest_ = false;  // Since the present round began.
   std::vector<Task> awaiting_next_round_;
 
   // Of the present round, which lasts as long as `poll_`.

@@ -11,11 +11,12 @@ constexpr unsigned kMostUnansweredQuestions = 3;
 
 }  // namespace
 
-HealthWatch::HealthWatch(Loop& loop, Network& network, ArchiverAddress archiver)
+HealthWatch::HealthWatch(Loop& loop, Network& network, ArchiverAddress archiver, bool asks_for_room)
     : loop_(loop),
       network_(network),
       archiver_(std::move(archiver)),
-      timer_(loop.make_timer([this] { ask(); })) {
+      timer_(loop.make_timer([this] { ask(); })),
+      asks_for_room_(asks_for_room) {
   ask();
 }
 

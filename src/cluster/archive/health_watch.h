@@ -11,7 +11,7 @@ namespace tercet::archive {
 
 class HealthWatch {
  public:
-  HealthWatch(Loop& loop, Network& network, ArchiverAddress archiver);
+  HealthWatch(Loop& loop, Network& network, ArchiverAddress archiver, bool asks_for_room);
 
   // Requires: knows_all_messages(). Until then its room seems endless.
   void ask_for_room() { asks_for_room_ = true; }
@@ -28,7 +28,7 @@ class HealthWatch {
   const std::unique_ptr<Timer> timer_;
   std::unique_ptr<Link> link_;
   unsigned unanswered_ = 0;
-  bool asks_for_room_ = false;
+  bool asks_for_room_;
   std::optional<AskRoom::Answer> answer_;
 };
 

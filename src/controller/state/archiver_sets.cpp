@@ -190,8 +190,10 @@ void ArchiverSets::tick() {
   std::erase_if(watches_,
                 [&](const auto& watch) { return std::ranges::count(listed, watch.first) == 0; });
   for (const ArchiverAddress& each : listed) {
-    const auto watch = watches_.try_emplace(each, context_.loop, context_.network, each).first;
-    if (archive::knows_all_messages(state_.format())) watch->second.ask_for_room();
+    const bool tells_room = archive::knows_all_messages(state_.format());
+    const auto watch =
+        watches_.try_emplace(each, context_.loop, context_.network, each, tells_room).first;
+    if (tells_room) watch->second.ask_for_room();
   }
 
   assign_sets(known);
