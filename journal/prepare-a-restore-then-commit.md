@@ -14,3 +14,5 @@ Only the last option was built. The others were reasoned, and nothing was timed.
 The rehearsal is the deployment itself, ended one step early, so the two cannot disagree. It reserves no room. If a host fails just after it, the original stays paused while the restore is tried again.
 
 `Stopper::hold` replaces the callback that a stop made before its deletion.
+
+At first the hosts fetched the state after the swap, so the only archiver's disk was then the only copy. Keeping the original's replicas until the successor had started was weighed. It would cover large ledgers too, but takes disk that placement does not count, and needs a way to undo a recorded stop. So the state is delivered before the swap instead.

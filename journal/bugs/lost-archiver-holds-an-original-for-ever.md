@@ -8,8 +8,8 @@ Found by: a model that tested the fix of refused restores.
 
 **Cause.** A recorded restore was never given up, and a stop trusted an old hold.
 
-**Mend.** The restore ends if most archivers answer that they lack the succession. A stop of a held guest asks them again. A loss after the swap, before the hosts have fetched the state, still loses the guest.
+**Mend.** The restore ends if most archivers answer that they lack the succession. A stop of a held guest asks them again. From format 5 on, two hosts store the state before the swap, as they do a file's. A large ledger's pages on disk are still fetched after it.
 
-**Test.** `Records` in `test_restore_steps.py`
+**Test.** `Records` in `test_restore_steps.py`, `cluster.restore_sources`
 
-**Cost.** One question to the archivers.
+**Cost.** One question to the archivers. Each host writes the state to its disk once more.

@@ -75,6 +75,12 @@ class Moves(TillTest):
         self.file.write_bytes(unmarked)
         self.assertEqual((self.go_on().returncode, self.pay()), (0, 3))
 
+    def test_a_leaders_absence_does_not_make_a_final_file_an_ordinary_one(self):
+        self.open_till(hosts=3)
+        self.cluster.run("backup", "till", self.file)
+        self.cluster.kill("c1")
+        self.assertRefused(self.go_on(), "the cluster cannot tell")
+
     def test_a_file_is_continued_once_under_any_name_and_any_leader(self):
         self.open_till(controllers=2)
         self.cluster.run(*self.stop)

@@ -3,26 +3,19 @@
 import shutil
 
 from harness import fresh_key, request, wait_until
+from ledgers import LARGE, LargeLedgerTest
 from open_bugs import demand, open_bug
-from test_restore_choices import ChoiceTest
+from test_restore_sources import SourceTest
 
 
-class Restores(ChoiceTest):
+class Restores(SourceTest, LargeLedgerTest):
     @open_bug
-    def test_the_only_archiver_may_lose_its_disk_while_a_successor_starts(self):
+    def test_the_only_archiver_may_lose_its_disk_while_a_large_ledger_is_fetched(self):
         cluster = self.start(hosts=3, archivers=1)
-        cluster.deploy("till")
-        self.assertEqual(self.pay(), 1)
+        self.open_ledger(*LARGE)
         self.await_archived()
-        original = cluster.guest("till")["id"]
-        self.cut_from_etcd("a1")  # It then gives the state to no host.
-        restore = self.begin("restore", "till", "--from-archive", "--replace")
-        wait_until("the successor is listed", lambda: cluster.guest("till")["id"] != original)
-        cluster.kill("a1")
-        shutil.rmtree(cluster.folder / "archive/a1")
-        cluster.up()
-        said = restore.communicate()[0]
-        demand(cluster.guest("till")["state"] == "serving", said)
+        said = self.lose_the_archiver_once_replaced("books").communicate()[0]
+        demand(cluster.guest("books")["state"] == "serving", said)
 
     @open_bug
     def test_a_fork_whose_overdue_step_makes_no_call_is_not_released_amid_its_job(self):

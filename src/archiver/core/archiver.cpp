@@ -139,6 +139,7 @@ bool Archiver::greet(Connections::iterator connection, const ArchiverHello& hell
           [&](const AskSuccessions& asked) {
             answer(*connection, encode(find_successions(asked)));
           },
+          [&](const AskToGive& asked) { answer(*connection, encode(grant(asked))); },
           [&](const AskSeal& asked) { seal_when_fed(*connection, asked); },
           [&](const AskCaughtUp& asked) { answer_when_caught_up(*connection, asked); },
           [&](const StopNotice& stop) { take_stop(*connection, stop); },
@@ -235,10 +236,25 @@ void Archiver::answer(Connection& connection, Bytes encoded) {
       [&connection, encoded = std::move(encoded)] { connection.link->send(encoded); }));
 }
 
+AskToGive::Answer Archiver::grant(const AskToGive& asked) {
+  constexpr Duration kGrantLife = 10min;
+  const RealTime now = context_.loop.now();
+  std::erase_if(granted_until_, [&](const auto& each) { return each.second <= now; });
+  uint64_t size = 0;
+  for (const std::string& hash : asked.blobs) {
+    if (const StoredBlob* blob = store_->catalog().find_blob(hash)) size += blob->size;
+    for (const HostId& host : asked.hosts) granted_until_[{host, hash}] = now + kGrantLife;
+  }
+  return size;
+}
+
 // A host gets only the module and the state that one of its own replicas is to start from.
 const StoredBlob* Archiver::find_blob_for(const Link& link, const std::string& hash) const {
   const auto may_read = [&](const NodeIdentity& peer) {
-    return peer.role == Role::kHost && site_->starts_from(HostId{peer.id}, hash);
+    const auto granted = granted_until_.find({HostId{peer.id}, hash});
+    const bool is_granted =
+        granted != granted_until_.end() && context_.loop.now() < granted->second;
+    return peer.role == Role::kHost && (is_granted || site_->starts_from(HostId{peer.id}, hash));
   };
   return link.peer_may_be(may_read) ? store_->catalog().find_blob(hash) : nullptr;
 }

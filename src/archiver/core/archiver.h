@@ -70,6 +70,7 @@ class Archiver {
   bool send_blob(Connections::iterator connection, const ReadBlob& asked);
   bool give_cold_pages(Connection& connection, const ReadColdPages& asked);
   bool serve_peer(Connection& connection, const ArchiverHello& hello);
+  AskToGive::Answer grant(const AskToGive& asked);
   // Null unless that peer may have it.
   const StoredBlob* find_blob_for(const Link& link, const std::string& hash) const;
   void keep_alive(Connection& connection);
@@ -109,6 +110,7 @@ class Archiver {
   std::optional<Refiller> refiller_;
   std::unique_ptr<Listener> listener_;
   Connections connections_;
+  std::map<std::pair<HostId, std::string>, RealTime> granted_until_;  // See AskToGive.
 };
 
 }  // namespace tercet::archive

@@ -41,7 +41,8 @@ void ModuleDownload::connect() {
 
 void ModuleDownload::request_next() {
   const uint32_t number = requested_++;
-  silence_->set(context_.loop.now() + kSilenceLimit);
+  // An archiver reads a whole state before it sends any of it.
+  silence_->set(context_.loop.now() + kSilenceLimit * (source_.role == Role::kArchiver ? 2 : 1));
   if (link_) return link_->send(encode(ModuleRequest{hash_, number, tickets_}));
   context_.store.list(keys::chunk(hash_, number),
                       lifetime_.guard([this, number](Result<Store::Listing> listing) {

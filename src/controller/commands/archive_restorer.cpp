@@ -170,7 +170,25 @@ Done<> ArchiveRestorer::then(Job& job, Step step) {
   });
 }
 
+Done<> ArchiveRestorer::when_delivered(Job& job, Step step, Step again) {
+  job.is_undelivered = false;
+  return job.lifetime.guard([this, &job, step, again](const Outcome<>& outcome) {
+    if (!job.is_undelivered) return then(job, step)(outcome);
+    context_.log(fmt::format("{}: {}", job.order.name, outcome.error().message));
+    if (!job.attempt->can_replay_elsewhere()) {
+      return fail(
+          job, refuse(Refusal::Kind::kUndone,
+                      "the new hosts of {} did not get its state from any archiver: the operator "
+                      "should check that they reach those, and have room. Then try again",
+                      job.order.name)
+                   .value());
+    }
+    job.attempt->replay_elsewhere(then(job, again));
+  });
+}
+
 void ArchiveRestorer::begin(Job& job) {
+  job.lot = checksum(context_.loop.random_bytes(8));
   job.lifetime.renew();
   job.begun_at = parts_.mirror.revision();
   job.original.reset();
@@ -210,18 +228,21 @@ void ArchiveRestorer::replay(Job& job) {
   job.attempt->replay(then(job, &ArchiveRestorer::rehearse));
 }
 
-Deployment ArchiveRestorer::deployment_of(const Job& job) const {
+Deployment ArchiveRestorer::deployment_of(Job& job) const {
   const SuccessionReplay& attempt = *job.attempt;
   const bool has_moved = parts_.backups.has_moved(attempt.succession(), attempt.last_started());
   Deployment deployment{
       .spec = attempt.successor(has_moved), .by = job.order.by, .replaces = job.original};
   deployment.doubt_left = doubt_left(deployment.spec, 0ns);
+  deployment.lot = job.lot;
+  deployment.on_undelivered = job.lifetime.guard([&job] { job.is_undelivered = true; });
   return deployment;
 }
 
 void ArchiveRestorer::rehearse(Job& job) {
   if (is_overtaken(job)) return end(job, was_overtaken(job.order.name));
-  parts_.deployer.rehearse(deployment_of(job), then(job, &ArchiveRestorer::commit));
+  parts_.deployer.rehearse(deployment_of(job), when_delivered(job, &ArchiveRestorer::commit,
+                                                              &ArchiveRestorer::rehearse));
 }
 
 void ArchiveRestorer::commit(Job& job) {
@@ -243,9 +264,10 @@ void ArchiveRestorer::commit(Job& job) {
 void ArchiveRestorer::seal(Job& job) { job.attempt->seal(then(job, &ArchiveRestorer::deploy)); }
 
 void ArchiveRestorer::deploy(Job& job) {
-  parts_.deployer.start(deployment_of(job),
-                        [go_on = then(job, &ArchiveRestorer::await_successor)](
-                            const Outcome<GuestId>& listed) { go_on(listed.map([](GuestId) {})); });
+  parts_.deployer.start(
+      deployment_of(job),
+      [go_on = when_delivered(job, &ArchiveRestorer::await_successor, &ArchiveRestorer::deploy)](
+          const Outcome<GuestId>& listed) { go_on(listed.map([](GuestId) {})); });
 }
 
 void ArchiveRestorer::await_successor(Job& job) {

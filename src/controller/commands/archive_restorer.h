@@ -6,10 +6,12 @@
 //               to its end. A seal stops calls, but a gateway that has not heard can still reply.
 //            3. Replay it.
 //            4. Rehearse the deployment of that state, in the room that the original lends.
+//               Its hosts store the state. If they cannot get it, another archiver replays.
 //   commit   5. Write a RestoreRecord.
 //            6. Seal.
-//            7. Delete the original and list the successor, in one transaction.
-//            8. Delete the record, once the successor's hosts have its state.
+//            7. Once two of its hosts have the state on disk, delete the original and list the
+//               successor, in one transaction.
+//            8. Delete the record, once the successor has started. It fetches any cold pages first.
 //
 // A failure before step 5 changes nothing, and the original serves on. After it the restore is
 // tried again from step 1, by whichever controller leads, and the original stays held. So it is if
@@ -62,6 +64,8 @@ class ArchiveRestorer {
     unsigned failures = 0;                      // Since it was committed.
     bool has_lapsed = false;  // A leader of an earlier release has let the original serve again.
     Store::Revision begun_at = 0;  // The attempt.
+    uint64_t lot = 0;              // Likewise. See Deployment.
+    bool is_undelivered = false;   // Its last deployment was refused for that.
     RealTime next_attempt;
     std::optional<RestoredFrom> restored_from;  // Once the successor is listed.
     Lifetime lifetime;                          // Of the attempt.
@@ -71,11 +75,13 @@ class ArchiveRestorer {
   Outcome<> check(const ArchiveRestore& order) const;
   const Guest* find_successor(const Job& job) const;
   void hold_for_damaged_record(const std::string& name);
-  Deployment deployment_of(const Job& job) const;
+  Deployment deployment_of(Job& job) const;
   bool has_restarted(const Job& job, const ArchiverAddress& source) const;
   void carry_on(Job& job);
   // Takes that step after a success.
   Done<> then(Job& job, Step step);
+  // The same, but it goes back to `again` with another archiver if the hosts did not get the state.
+  Done<> when_delivered(Job& job, Step step, Step again);
   void begin(Job& job);
   void hold_original(Job& job);
   void replay(Job& job);

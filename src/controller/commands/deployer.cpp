@@ -28,6 +28,8 @@ using Kind = Refusal::Kind;
 constexpr size_t kMaxPending = 2048;
 constexpr size_t kMaxPendingBytes = 512 << 20;
 
+constexpr Duration kGrantPatience = 3s;
+
 // A tenant is not told who has it.
 tl::unexpected<Refusal> clash_of_names(std::string message) {
   return tl::unexpected(Refusal{Kind::kConflict, std::move(message),
@@ -243,7 +245,7 @@ void Deployer::begin(Deployment deployment, Done<GuestId> done, bool is_rehearsa
   pending.done = std::move(done);
   pending.is_rehearsal = is_rehearsal;
   pending.module_size = wasm.size();
-  pending.lot = checksum(context_.loop.random_bytes(8));
+  pending.lot = pending.deployment.lot.value_or(checksum(context_.loop.random_bytes(8)));
 
   if (pending.deployment.spec.archive.value.origin_source) {
     pending.deadline = context_.loop.now() + timings::kRoomLimit;
@@ -278,22 +280,44 @@ void Deployer::deliver(Pending& pending, std::vector<HostId> seats) {
   const cluster::PackedModule key = cluster::hash_module(SharedBytes(pending.env_key));
   if (const Outcome<> held = modules_.courier().hold(spec.tenant, key, pending.lifetime); !held)
     return finish(std::string(spec.name), tl::unexpected(held.error()));
-  std::vector<std::string> modules{key.hash};
-  // Otherwise the seats fetch these from that archiver.
-  if (!spec.archive.value.origin_source) {
-    modules.push_back(spec.module);
-    if (!spec.origin.empty()) modules.push_back(spec.origin);
-  }
   const size_t quorum = std::min(seats.size(), kQuorum);
+  ModuleCourier::Order order{{key.hash}, std::move(seats), quorum};
   pending.delivery = Pending::Delivery::kUnderWay;
-  modules_.courier().deliver({std::move(modules), std::move(seats), quorum}, pending.lifetime,
-                             [this, &pending, name = spec.name](const Outcome<>& delivered) {
-                               pending.delivery =
-                                   delivered ? Pending::Delivery::kDone : Pending::Delivery::kDue;
-                               if (delivered) return place(name);
-                               if (context_.loop.now() >= *pending.deadline)
-                                 finish(name, tl::unexpected(delivered.error()));
-                             });
+  order.archiver = spec.archive.value.origin_source;
+  // An older archiver gives the rest to the seats only once etcd lists the guest.
+  if (order.archiver && !archive::knows_all_messages(state_.format()))
+    return send_courier(pending, std::move(order));
+  std::ranges::copy(modules_of(spec), std::back_inserter(order.modules));
+  if (!spec.origin.empty()) order.modules.push_back(spec.origin);
+  if (!order.archiver) return send_courier(pending, std::move(order));
+
+  const auto on_answer = [this, &pending, order](const auto& answers) {
+    if (answers.empty()) {
+      return on_delivered(pending, refuse(Kind::kNotYet,
+                                          "the archiver that has its state does not answer, so "
+                                          "nothing has changed: try again"));
+    }
+    ModuleCourier::Order sized = order;
+    sized.archived_bytes = answers[0].second;
+    send_courier(pending, std::move(sized));
+  };
+  pending.poll = archive::ArchiverPoll::ask(context_.loop, context_.network, {*order.archiver},
+                                            archive::AskToGive{order.modules, order.hosts},
+                                            kGrantPatience, on_answer);
+}
+
+void Deployer::send_courier(Pending& pending, ModuleCourier::Order order) {
+  modules_.courier().deliver(std::move(order), pending.lifetime,
+                             std::bind_front(&Deployer::on_delivered, this, std::ref(pending)));
+}
+
+void Deployer::on_delivered(Pending& pending, const Outcome<>& delivered) {
+  const std::string name = pending.deployment.spec.name;
+  pending.delivery = delivered ? Pending::Delivery::kDone : Pending::Delivery::kDue;
+  if (delivered) return place(name);
+  if (context_.loop.now() < *pending.deadline) return;
+  if (pending.deployment.on_undelivered) pending.deployment.on_undelivered();
+  finish(name, tl::unexpected(delivered.error()));
 }
 
 Outcome<std::vector<placement::Place>> Deployer::find_seats(const Deployment& deployment,

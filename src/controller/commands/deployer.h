@@ -67,6 +67,7 @@ class Deployer {
     Bytes env_key;     // Likewise. It is delivered with the module.
     DrawnSeats drawn;
     enum class Delivery { kDue, kUnderWay, kDone } delivery = Delivery::kDue;
+    std::unique_ptr<archive::ArchiverPoll> poll;
     Lifetime lifetime;
   };
 
@@ -81,6 +82,8 @@ class Deployer {
   // Sets `hash`, which is a part of `pending`.
   void store(Pending& pending, SharedBytes bytes, std::string& hash, Task then);
   void deliver(Pending& pending, std::vector<HostId> seats);
+  void send_courier(Pending& pending, ModuleCourier::Order order);
+  void on_delivered(Pending& pending, const Outcome<>& delivered);
   void place(const std::string& name);
   void seat(const std::string& name);
   GuestId list(const Deployment& deployment, GuestSpec spec, Assignment assignment);

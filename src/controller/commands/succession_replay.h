@@ -23,6 +23,9 @@ class SuccessionReplay {
   void choose(std::optional<GuestId> lost, Done<> done);
   // Has one with the longest log replay it, and keep the state for the hosts.
   void replay(Done<> done);
+  // For a state that has not reached the hosts. Requires: can_replay_elsewhere().
+  void replay_elsewhere(const Done<>& done) { ask_next_replayer(done); }
+  bool can_replay_elsewhere() const { return !replayers_.empty(); }
   // Has a quorum refuse every earlier generation, for good, so that no further call can leave. It
   // replays again if the log has grown. Only this step changes anything.
   void seal(Done<> done);

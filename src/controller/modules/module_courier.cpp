@@ -27,6 +27,8 @@ constexpr Duration kStoreReminderGap = 500ms;
 // A delivery may take this long, and a second more for each so many bytes of its uploads.
 constexpr Duration kDeliveryLimit = 10s;
 constexpr size_t kSlowestDeliveryRate = 2 << 20;
+// An archiver supplies dozens of hosts at once while a site is restored.
+constexpr size_t kSlowestArchiversRate = 512 << 10;
 // No further upload is started while hosts may be asking for this much: 70 ms of a gigabit link.
 constexpr size_t kMaxBytesInFlight = 8 << 20;
 // After this a delivery holds up no other. Its hosts may have hung.
@@ -149,7 +151,9 @@ void ModuleCourier::start_deliveries() {
       if (delivery.window_bytes > 0 && in_flight >= kMaxBytesInFlight) continue;
       delivery.started_at = now;
       const Duration limit =
-          kDeliveryLimit + 1s * static_cast<int64_t>(delivery.upload_bytes / kSlowestDeliveryRate);
+          kDeliveryLimit +
+          1s * static_cast<int64_t>(delivery.upload_bytes / kSlowestDeliveryRate +
+                                    delivery.order.archived_bytes / kSlowestArchiversRate);
       delivery.deadline = std::min(delivery.deadline, now + limit);
       if (!has_ended(delivery)) remind(delivery);
     }
@@ -289,6 +293,12 @@ void ModuleCourier::on_wanted(const HostId& from, const std::string& hash) {
     if (upload.size() <= ModuleOrder::Take::kMaxSize)
       return send(from, hash, ModuleOrder::Take{Bytes(upload)});
     answer.sources.push_back({Role::kController});
+  }
+  for (const Delivery& delivery : deliveries_) {
+    const auto& archiver = delivery.order.archiver;
+    if (archiver && delivery.missing.contains(from) && delivery.missing.at(from).contains(hash) &&
+        answer.sources.empty())
+      answer.sources.push_back({Role::kArchiver, archiver->id, archiver->address});
   }
   for (const Guest* guest : users_on(from, hash)) {
     const auto& archiver = guest->record.spec.archive.value.origin_source;

@@ -41,6 +41,8 @@ class ModuleCourier {
     std::vector<HostId> hosts;
     size_t needed = 0;             // So many of the hosts must have all of the modules.
     Duration patience_for_rest{};  // After that, how long to wait for other hosts that are up.
+    std::optional<ArchiverAddress> archiver;  // It has those that are no uploads,
+    uint64_t archived_bytes = 0;              // which are so large.
   };
   using IsInEtcd = std::function<bool(const std::string& hash)>;
 

@@ -59,6 +59,9 @@ struct Deployment {
   std::optional<GuestId> replaces;     // The guest of that name, which the Stopper holds.
   bool waives_review = false;          // It counts only in a cluster whose format has no reviews.
   std::optional<Duration> doubt_left;  // Of its predecessor: see common/model/doubt_of_keys.h.
+  std::optional<uint64_t> lot;         // So that it draws the seats that its rehearsal did.
+  // Optional. Called before a refusal that another `origin_source` might avoid.
+  std::function<void()> on_undelivered;
 };
 
 // What the operator has laid down for every guest that a tenant starts. It may narrow `spec`. A

@@ -1,5 +1,7 @@
 #include "host/core/hosted_replica.h"
 
+#include "protocol/archive/messages.h"
+
 #include <algorithm>
 
 #include "common/base/probe.h"
@@ -263,7 +265,6 @@ bool HostedReplica::corrupt(uint64_t entropy) {
 
 void HostedReplica::discard_replica() {
   replica_lifetime_.renew();
-  origin_download_.reset();
   origin_pages_.reset();
   origin_retry_.reset();
   // One that is running is disposed of when its slice ends.
@@ -318,14 +319,9 @@ void HostedReplica::restore_replica() {
     if (spec_.origin.empty() || !snapshots_->checkpoint().is_genesis()) return restore_from({});
     TERCET_PROBE("host: started a replica from a backup");
     loading_module_ = spec_.origin;
-    const auto start = [this](SharedBytes origin) { restore_from(std::move(origin)); };
-    if (const auto& archiver = spec_.archive.value.origin_source) {
-      origin_download_ = std::make_unique<archive::BlobDownload>(
-          context_.loop, context_.network, *archiver, spec_.origin,
-          std::bind_front(&HostedReplica::fetch_cold_pages_of, this),
-          [this](size_t bytes) { downloaded_ += bytes; });
-      return;
-    }
+    const auto start = [this](const SharedBytes& origin) {
+      replica::is_from_an_archiver(spec_) ? fetch_cold_pages_of(origin) : restore_from(origin);
+    };
     context_.fetch_origin(spec_.origin, replica_lifetime_.guard(start),
                           replica_lifetime_.observe());
   }));

@@ -6,7 +6,6 @@
 #include <optional>
 #include <set>
 
-#include "cluster/archive/blob_download.h"
 #include "host/cold/tree_exchange.h"
 #include "host/core/executor.h"
 #include "host/core/gateway_link.h"
@@ -128,7 +127,6 @@ class HostedReplica final : private protocol::Follower::Effects {
   std::map<HostId, RealTime> receivers_;  // Until when each may ask for its snapshot.
   bool installing_ = false;
   std::unique_ptr<Download> download_;
-  std::unique_ptr<archive::BlobDownload> origin_download_;
   std::unique_ptr<TreeFetch> origin_pages_;
   std::unique_ptr<Timer> origin_retry_;
   Download::Leniency leniency_;

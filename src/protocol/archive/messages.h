@@ -212,6 +212,15 @@ struct AskReplay {
   TERCET_FIELDS(succession, at_least, until)
 };
 
+// Let these hosts read these blobs for a while, though etcd lists no guest of theirs that needs
+// them.
+struct AskToGive {
+  using Answer = uint64_t;  // Their size.
+  std::vector<std::string> blobs;
+  std::vector<HostId> hosts;
+  TERCET_FIELDS(blobs, hosts)
+};
+
 // What a cluster had beside its guests' states.
 struct SiteRecords {
   struct Record {
@@ -318,7 +327,7 @@ struct ArchiverHello {
   std::string to;  // Addresses are reused, and one disk must never be counted as two.
   std::variant<FeedLink, AskHealth, AskSuccessions, AskSeal, AskReplay, AskFormerSites, ReadBlob,
                AskCaughtUp, ReadColdPages, AskRoom, AskRoster, AskUnlisted, ReadRuns, ReadFile,
-               ReadStoredPages, StopNotice>
+               ReadStoredPages, StopNotice, AskToGive>
       purpose;
   TERCET_FIELDS(to, purpose)
 };

@@ -103,8 +103,17 @@ Result<> restore(const client::Cluster& cluster, RestoreArguments options) {
         "guest made. Leave --continue out, and review the calls with `tercet calls`",
         options.file, number_of(backup->format));
   }
-  const bool was_final = backup->settings.continues ||
-                         (options.chosen.continues && can_be_final && is_final(cluster, *backup));
+  bool was_final = backup->settings.continues;
+  if (options.chosen.continues && can_be_final && !was_final) {
+    const Result<bool> recorded = is_final(cluster, *backup);
+    if (!recorded) {
+      return fail(
+          "{} may lack calls that its guest made, and the cluster cannot tell: {}. Try again, or "
+          "leave --continue out",
+          options.file, harmless(recorded.error().message));
+    }
+    was_final = *recorded;
+  }
   if (options.chosen.continues && can_be_final && !was_final) {
     return fail(
         "{} may lack calls that its guest made, since it is not from `tercet stop --backup`, or is "

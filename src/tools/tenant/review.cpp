@@ -107,7 +107,7 @@ std::optional<api::BackupFile> read_unmarked_backup(const client::Cluster& clust
           .and_then(std::bind_front(&BackupPassword::decrypt, &password))
           .and_then(api::BackupFile::parse);
   if (!backup || backup->settings.name != name || backup->settings.continues ||
-      !is_final(cluster, *backup)) {
+      !is_final(cluster, *backup).value_or(false)) {
     return std::nullopt;
   }
   return std::move(*backup);
@@ -115,8 +115,15 @@ std::optional<api::BackupFile> read_unmarked_backup(const client::Cluster& clust
 
 }  // namespace
 
-bool is_final(const client::Cluster& cluster, const api::BackupFile& backup) {
-  return cluster.call(api::verbs::kFinalBackup, to_hex(sha256(backup.state))).has_value();
+Result<bool> is_final(const client::Cluster& cluster, const api::BackupFile& backup) {
+  const std::string state = to_hex(sha256(backup.state));
+  for (const RealTime until = real_now() + kHoldPatience;; std::this_thread::sleep_for(200ms)) {
+    const Result<> found = cluster.call(api::verbs::kFinalBackup, state);
+    if (found ||
+        found.error().message.find("no guest was stopped with that backup") != std::string::npos)
+      return found.has_value();
+    if (real_now() >= until) return tl::unexpected(found.error());
+  }
 }
 
 Result<> check_review_is_over(const client::Cluster& cluster, const std::string& name,

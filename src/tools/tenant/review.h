@@ -20,6 +20,6 @@ Result<> back_up_and_stop(const client::Cluster& cluster, const std::string& nam
                           const std::string& file, const BackupPassword& password,
                           const std::function<Result<>(const api::StopRequest&)>& stop);
 // Whether this cluster has stopped a guest with that state, whatever its file says.
-bool is_final(const client::Cluster& cluster, const api::BackupFile& backup);
+Result<bool> is_final(const client::Cluster& cluster, const api::BackupFile& backup);
 
 }  // namespace tercet::cli
