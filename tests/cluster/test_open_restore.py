@@ -14,8 +14,10 @@ class Restores(SourceTest, LargeLedgerTest):
         cluster = self.start(hosts=3, archivers=1)
         self.open_ledger(*LARGE)
         self.await_archived()
-        said = self.lose_the_archiver_once_replaced("books").communicate()[0]
-        demand(cluster.guest("books")["state"] == "serving", said)
+        restore = self.lose_the_archiver_once_replaced("books")
+        wait_until("the restore has ended, or keeps failing", lambda: restore.poll() is not None or
+                   (cluster.folder / "logs/c1.log").read_text().count("its restore has failed") > 1)
+        demand(restore.poll() == 0, "the ledger's pages are lost")
 
     @open_bug
     def test_a_fork_whose_overdue_step_makes_no_call_is_not_released_amid_its_job(self):
