@@ -8,10 +8,12 @@ Found by: a model's outside check of the limits that the documents admit.
 
 **Cause.** The guest's clock stood only while a step was slipping, and not for a wait that stands.
 
-**Mend.** Beside large bodies, all but 64 ms of each wait is a held span. So is all but 128 ms of each wait after a slip, for a queue, or for the leak meter's debt. To stop the clock for each call's whole wait would stop a busy guest's for good. So a timer of under about 150 ms can still lose to a call that is held.
+**Mend.** In part: beside large bodies, all but 64 ms of each wait is a held span. Those holds follow from the guest's own outputs, so they tell it nothing. The holds after a slip, for a queue and for the leak meter's debt are not covered. They can last an hour, in which a busy guest's timers would be up to 32 times slow, and their ends are not known ahead. To stop the clock for each call's whole wait would stop a busy guest's for good.
 
-The spans tell nothing new. Each hold follows from the guest's own outputs, counted slips and the meter's charges. Their ends are not known ahead, so `Schedule::mark_standing_waits` marks the time that has passed before anything can change a hold. The spans are then the same wherever the hosts' pace cuts the entries.
+**Tried, and undone.** Every hold made such spans, and left the clock 128 ms of each wait. They were marked before anything could change a hold, and so did not depend on where hosts cut the entries. But that slows every timer of a guest with an open call, and not only one that races it. At the meter's top debt, a handler that slept for 1 s got 504 after 12 s, and an upgrade was refused (`leak-debt-slows-a-callers-sleeps`).
 
-**Test.** `cluster.held_calls`, `LeaveTheClockALittleOfEachStandingWait`, `LeaveACallersClockLittleOfEachWaitWheneverEntriesAreSealed`
+Two promises conflict here: that faults cost only time, and that no guest is slowed for its hosts' lateness. Nothing tells a replica which timer races a call. To keep both, a program must say that it has given a call up, so that the gateway, which has that word before the call is due, does not send it.
 
-**Cost.** Beside large bodies, the monotonic clock of a guest with an open call is four to eight times slow. Under the meter's waits of 256 ms, 512 ms and 2 s it is 2, 4 and 16 times slow.
+**Test.** `cluster.held_calls`, `LeaveTheClockALittleOfEachStandingWait`
+
+**Cost.** Beside large bodies, the monotonic clock of a guest with an open call is four to eight times slow.

@@ -17,16 +17,15 @@ void HeldSpans::end(HoldCause cause, VirtualTime until) {
 
 void HeldSpans::add(HeldSpan span) {
   if (span.from >= span.until) return;
-  ended_.insert(std::ranges::upper_bound(ended_, span.from, {}, &HeldSpan::from), span);
-  if (ended_.size() <= kMaxEnded) return;
-  ended_[1] = {ended_[0].from, std::max(ended_[0].until, ended_[1].until)};
-  ended_.erase(ended_.begin());
+  if (ended_.size() < kMaxEnded) return ended_.push_back(span);
+  HeldSpan& last = ended_.back();
+  last = {std::min(last.from, span.from), std::max(last.until, span.until)};
 }
 
-void HeldSpans::add_standing_wait(HeldSpan span, Duration wait, Duration spared) {
-  if (wait <= spared) return;
+void HeldSpans::add_standing_wait(HeldSpan span, Duration wait) {
+  if (wait <= least_delay_) return;
   for (VirtualTime start = round_down(span.from, wait); start < span.until; start += wait)
-    add({std::max(span.from, start + spared), std::min(span.until, start + wait)});
+    add({std::max(span.from, start + least_delay_), std::min(span.until, start + wait)});
 }
 
 std::vector<HeldSpan> HeldSpans::take(VirtualTime horizon) {

@@ -42,18 +42,15 @@ class HeldSpans {
   void begin(HoldCause cause, VirtualTime from);
   void end(HoldCause cause, VirtualTime until);
   void add(HeldSpan span);
-  // Every output of this span waits for `wait`. All but `spared` of each such wait is held, so that
-  // the guest's clock is slow, and does not stand for as long as the waits go on.
-  void add_standing_wait(HeldSpan span, Duration wait, Duration spared);
-  void add_standing_wait(HeldSpan span, Duration wait) {
-    add_standing_wait(span, wait, least_delay_);
-  }
+  // Every output of this span waits for `wait`. All but least_delay() of each such wait is held, so
+  // that the guest's clock is slow, and does not stand for as long as large bodies keep coming.
+  void add_standing_wait(HeldSpan span, Duration wait);
 
   // What is held between the last horizon and this one, in order and with gaps between.
   std::vector<HeldSpan> take(VirtualTime horizon);
 
  private:
-  // Beyond so many between two entries, the oldest gap counts as held too.
+  // Beyond so many between two entries, a gap counts as held too.
   static constexpr size_t kMaxEnded = 16;
 
   const Duration least_delay_;

@@ -28,17 +28,6 @@ VirtualTime ReleaseGate::due_before(VirtualTime now, Rung rung) const {
   return now - wait_on(timing_, rung) + head_of_step(timing_);
 }
 
-ReleaseGate::Hold ReleaseGate::hold_for_debt(VirtualTime now) const {
-  return meter_ && meter_->owes_much(now) ? Hold{meter_->rung(now), meter_->keeps_rung_until(now)}
-                                          : Hold{};
-}
-
-ReleaseGate::Hold ReleaseGate::highest_hold(VirtualTime time) const {
-  const Hold highest = std::ranges::max({hold_, floor_, for_queue_, hold_for_debt(time)}, {},
-                                        [&](const Hold& hold) { return hold.rung_at(time); });
-  return {highest.rung_at(time), highest.until};
-}
-
 // What comes while nothing may leave anyway is not late.
 void ReleaseGate::note_arrival(VirtualTime made, VirtualTime now) {
   if (!slip_ && made < due_before(now, rung(now))) {
@@ -160,9 +149,9 @@ std::optional<VirtualTime> ReleaseGate::next_try(VirtualTime now,
   const auto due_under = [&](const Hold& hold) {
     return std::min(step + wait_on(timing_, hold.rung_at(now)), std::max(step, hold.until));
   };
+  const Hold for_debt = meter_ ? Hold{meter_->rung(now), meter_->keeps_rung_until(now)} : Hold{};
   return std::max({due_under(hold_), due_under(floor_), due_under(for_queue_),
-                   due_under(for_large_body_), due_under(for_long_output_),
-                   due_under(hold_for_debt(now))});
+                   due_under(for_large_body_), due_under(for_long_output_), due_under(for_debt)});
 }
 
 }  // namespace tercet::protocol

@@ -111,8 +111,6 @@ class ReleaseGate {
                      meter_ ? meter_->rung(now) : 0});
   }
   const Hold& hold() const { return hold_; }
-  // The highest at that time, but for the two below.
-  Hold highest_hold(VirtualTime time) const;
   std::array<Hold, 2> holds_for_large_bodies() const { return {for_large_body_, for_long_output_}; }
   // From the log of an earlier gateway.
   void inherit(const Hold& hold) { hold_ = hold; }
@@ -129,7 +127,6 @@ class ReleaseGate {
   };
 
   VirtualTime due_before(VirtualTime now, Rung rung) const;
-  Hold hold_for_debt(VirtualTime now) const;
   void make_time_for_large_bodies(VirtualTime now);
   void climb(VirtualTime now);
   void skip_rungs_below_the_meters(VirtualTime now);

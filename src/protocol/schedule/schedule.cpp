@@ -79,7 +79,6 @@ void Schedule::adopt_report(uint64_t slips, Duration debt, VirtualTime now, Dura
 // Nothing is seen of a new guest before it first serves, so its start is one slip, paid in advance.
 // Any other's clock may jump to this tick.
 void Schedule::begin_epoch(Entry& first, bool is_excused) {
-  waits_marked_until_ = first.anchor + timing_.tick;
   is_starting_ = is_unseen_ = first.index == 1;
   is_excused_ = is_excused && !is_starting_;
   budget_.count(is_starting_ ? SlipKind::kResumption : SlipKind::kNewGateway, first.anchor,
@@ -98,7 +97,6 @@ void Schedule::begin_epoch(Entry& first, bool is_excused) {
 // Entries are sealed at the hosts' pace even while the guest is frozen, to carry decisions and
 // checkpoints. So they give it no time at all, and it sees one jump, which the congestion paid for.
 void Schedule::stamp(Entry& entry) {
-  mark_standing_waits(entry.anchor);
   entry.withholds = freezes_guest();
   if (entry.skips && !entry.withholds && !frontier_.is_frozen()) {
     budget_.count(SlipKind::kClockJump, entry.anchor, entry.anchor == thawed_in_);
@@ -145,25 +143,6 @@ void Schedule::mark_service(VirtualTime now, VirtualTime from) {
     held_.end(HoldCause::kNoService, now + timing_.tick);
   } else {
     held_.begin(HoldCause::kNoService, from);
-  }
-}
-
-// A guest can measure these spans, and hosts have a say in when this is called. So it is also
-// called before anything that may change a hold: each stretch of time is then marked by the holds
-// that stood as it began, however it is cut up.
-void Schedule::mark_standing_waits(VirtualTime anchor) {
-  // A guest with an open call gets an entry far more often.
-  constexpr Duration kLongestStretch = 1min;
-  const VirtualTime until = anchor + timing_.tick;
-  if (!waits_marked_until_ || until <= *waits_marked_until_) return;
-  VirtualTime from = std::max(*std::exchange(waits_marked_until_, until),
-                              round_down(until - kLongestStretch, timing_.tick));
-  while (from < until) {
-    const ReleaseGate::Hold hold = outputs_.highest_hold(from);
-    if (hold.rung == 0) return;
-    const VirtualTime end = round_up(std::clamp(hold.until, from + 1ns, until), timing_.tick);
-    held_.add_standing_wait({from, end}, wait_on(timing_, hold.rung), 2 * held_.least_delay());
-    from = end;
   }
 }
 
@@ -279,7 +258,6 @@ const std::array<Schedule::Notice, 4> Schedule::kNotices = {{
 void Schedule::on_tick(const Hosts& hosts, VirtualTime now) {
   if (stopped_until_ && now < *stopped_until_) return;
   stopped_until_.reset();
-  mark_standing_waits(now);
   for (const Notice& notice : kNotices) {
     if (notice.due(*this, hosts, now) <= now) (this->*notice.take)(hosts, now);
   }
@@ -440,7 +418,6 @@ bool Schedule::is_metered(const std::optional<ReleaseGate::Try>& attempt) const 
 }
 
 VirtualTime Schedule::judge(VirtualTime anchor, std::invocable auto judging) {
-  mark_standing_waits(anchor);
   const bool was_slipping = outputs_.is_slipping();
   const auto holds_before = outputs_.holds_for_large_bodies();
   const VirtualTime due = judging();
@@ -544,7 +521,6 @@ std::optional<Congestion> Schedule::refusal(VirtualTime now) {
   // Full hosts are sure to be late with a burst, and the meter would charge for each rung.
   if (!refused && is_overloaded() && admission_.budget().sees_a_surge(now)) [[unlikely]] {
     if (const auto burst = admission_.budget().burst_left(now)) {
-      mark_standing_waits(now);
       make_room_for_queue(*burst * 3 / 2, now);
     }
   }

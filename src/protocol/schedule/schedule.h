@@ -192,7 +192,6 @@ class Schedule {
   bool is_metered(Rung rung) const;
   bool is_metered(const std::optional<ReleaseGate::Try>& attempt) const;
   void mark_service(VirtualTime now, VirtualTime from);
-  void mark_standing_waits(VirtualTime anchor);
   void begin_parking(const Entry& entry);
   void notice_quorum(const Hosts& hosts, VirtualTime now);
   void notice_congestion(const Hosts& hosts, VirtualTime now);
@@ -218,7 +217,6 @@ class Schedule {
   Frontier frontier_{timing_.tick};
   const Seats* seats_ = nullptr;
   HeldSpans held_{timing_.tick};
-  std::optional<VirtualTime> waits_marked_until_;  // Empty until the epoch has begun.
   Timetable timetable_{timing_};
   SpeedGovernor governor_;
   Admission admission_{timing_.tick};

@@ -312,47 +312,5 @@ TEST(Schedule, KeepsADeadlineThatAnOperatorHasFixed) {
   EXPECT_FALSE(schedule.next_tick({}, at(2s)));
 }
 
-// Which ticks of 40 s are held, if an entry is sealed after every `period`. The guest owes the
-// meter all that it can, or else was on the top rung for the first half.
-std::vector<bool> held_ticks(Duration period, bool is_in_debt) {
-  const Timing timing{.tick = 8ms};
-  Schedule schedule{timing, {}};
-  schedule.adopt({.index = 1,
-                  .ladder = {.rung = top_rung(timing),
-                             .held_until = at(is_in_debt ? 0s : 20s),
-                             .deadline = timing.deadline,
-                             .leak_paid_at = {at(is_in_debt ? 24h : 0h)}}});
-  Entry entry{.index = 2};
-  schedule.begin_epoch(entry);
-  schedule.on_tick({.can_seal = true}, {});
-  schedule.held_spans().end(HoldCause::kLateStep, {});
-  std::vector<bool> held(40s / timing.tick);
-  for (VirtualTime horizon = at(period); horizon <= at(40s); horizon += period) {
-    entry = {.index = entry.index + 1, .anchor = horizon - timing.tick};
-    schedule.stamp(entry);
-    for (const HeldSpan& span : schedule.held_spans().take(horizon)) {
-      for (VirtualTime tick = span.from; tick < span.until; tick += timing.tick)
-        held.at(tick.time_since_epoch() / timing.tick) = true;
-    }
-  }
-  return held;
-}
-
-TEST(StandingWaits, LeaveACallersClockLittleOfEachWaitWheneverEntriesAreSealed) {
-  for (const bool is_in_debt : {false, true}) {
-    const std::vector<bool> held = held_ticks(8ms, is_in_debt);
-    const auto running_in_2s_from = [&](Duration start) {
-      return 8ms * std::count(held.begin() + start / 8ms, held.begin() + (start + 2s) / 8ms, false);
-    };
-    for (Duration start = 0s; start < 18s; start += 8ms) {
-      ASSERT_LE(running_in_2s_from(start), 128ms);
-      ASSERT_GT(running_in_2s_from(start), 0ms);
-    }
-    EXPECT_EQ(running_in_2s_from(20s) == 2s, !is_in_debt);
-    EXPECT_EQ(held_ticks(40ms, is_in_debt), held);
-    EXPECT_EQ(held_ticks(1s, is_in_debt), held);
-  }
-}
-
 }  // namespace
 }  // namespace tercet::protocol
