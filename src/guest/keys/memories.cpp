@@ -78,7 +78,11 @@ Result<> Memories::make_room_for_keys(const GuestSpec& spec, size_t in_use,
                                       size_t history_in_use) const {
   TERCET_TRY(key_history->set_capacity(
       std::max({key_history->capacity(), KeyHistory::memory_for(spec), history_in_use})));
-  return keys->set_capacity(std::max({keys->capacity(), KeyTable::memory_for(spec), in_use}));
+  TERCET_TRY(keys->set_capacity(std::max({keys->capacity(), KeyTable::memory_for(spec), in_use})));
+  // A queue is read before its partner is there, and its blocks may lie behind that one's.
+  key_history->grow_to(history_in_use);
+  keys->grow_to(in_use);
+  return {};
 }
 
 void Memories::discard_free_blocks() const {

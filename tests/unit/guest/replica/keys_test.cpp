@@ -432,6 +432,18 @@ TEST_F(KeysByKind, SiblingsReadsLeaveAClientsReplyAlone) {
   }
 }
 
+TEST_F(KeysByKind, OpenAgainAfterTheirLimitIsLowered) {
+  Driver driver("puppet", remembering(100'000));
+  for (int i = 0; i < 40; ++i)
+    driver.ask(read_by_a_sibling("/large/1000000", uuid_at(driver.now())));
+  count(driver, "payment");
+  ASSERT_EQ(driver.upgrade(remembering(100)), "");
+  driver.restore();
+  EXPECT_TRUE(count(driver, "payment").replayed);
+  Driver successor = driver.successor();
+  EXPECT_TRUE(count(successor, "payment").replayed);
+}
+
 TEST_F(KeysByKind, SiblingsReadsHaveHalfOfAFullTable) {
   Driver driver("puppet", remembering(10));
   const VirtualTime start = driver.now();
