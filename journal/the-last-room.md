@@ -23,10 +23,10 @@ Those before the mark come again together. The least of their own delays would h
 
 | a call from a full store | |
 | --- | --- |
-| The program says that its booking frees room | Programs that exist would stay stuck. |
+| **The call says that its booking takes no room** | It is a header, so no SDK changes. Programs that lack it stay stuck. |
 | One at a time, until a booking takes a page | A handler that sleeps is never seen to book, and would go on charging. |
 | **One at a time, and none to an origin that has taken one, until a booking adds nothing** | Built, and undone. |
 
-The guess was that a program which only charges would be refused as before. But one that books in two commits [charged without end](bugs/full-store-charges-without-end.md). The host cannot tell a charge from a call that frees room, so again no call leaves. The first option is the one left to try.
+The guess was that a program which only charges would be refused as before. But one that books in two commits [charged without end](bugs/full-store-charges-without-end.md). The host cannot tell a charge from a call that frees room, so only one that says so leaves.
 
-**What is left.** A booking may still fail if it is far larger than its result and than every earlier one, or larger than the reserve, or if its handler waits for another call, or sleeps while other work fills the store. Calls that leave after a first result, and before there is a store, are not tracked. A full store must delete keys or get a larger quota before it can call.
+**What is left.** A booking may still fail if it is far larger than its result and than every earlier one, or larger than the reserve, or if its handler waits for another call, or sleeps while other work fills the store. Calls that leave after a first result, and before there is a store, are not tracked. A full store must delete keys or get a larger quota before it can make any other call.

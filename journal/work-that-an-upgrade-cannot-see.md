@@ -9,12 +9,19 @@ program that began 499 payouts beside its successor. The host sees only calls an
 | Await every later call | Built: 507 of 1,024 payouts were repeats, and a plain upgrade took 5.6 s, not 0.6. |
 | Await four more links, and all that the program marks | Chosen: 119 of 119 captures were booked, and 5 of 93 payouts were repeats. |
 | Await each wait that ends within the limit | Only reasoned. A ticker or a leftover timeout would hold requests for seconds in every upgrade. |
-| Have the SDK mark each goroutine or timeout that a handler starts | Only reasoned. One lazily started pool or ticker would have every upgrade refused. |
+| Have the SDK mark each goroutine or timeout that a handler starts | At first rejected, since one lazily started ticker would leave only `--force`. Now built, with a milder way out: see below. |
 
-So unmarked work that sleeps (K11) is still dropped. Three more bugs stay for the same reason, that the host cannot see what memory means:
+**Work is told from jobs by its origin.** What stems from a request or a stored timer is work, and what stems from the start is a job. Work that outlasts the limit has the upgrade refused, unless the tenant gives `--discard-memory`.
+So a wrong verdict on a lazy ticker costs a refusal that says why, where the opposite one cost a payment.
 
-- **A lock across a call, under `--overlap`** (K30). The new program could honour it only by waiting, which is an upgrade without overlap. That is now the templates' default.
-- **A ledger in memory beside a key in the store** is discarded by an upgrade. Demanding a flag would refuse the upgrades of every program that is on the store and lacks one.
+- JavaScript hands the origin from each event to the timeouts and calls that it makes.
+- Go has no hook for that. Counting goroutines would miss one that begins as another ends, so the SDK reads a dump of all stacks. That is too dear for each request, and its watchdog may sleep for a second. So the host asks, by an event.
+- C has no runtime. A program whose first wait had no timeout has no ticker.
+
+Still unseen are Go's `time.AfterFunc`, and work that is queued in memory for a job of the start. Two more bugs stay because the host cannot see what memory means:
+
+- **A lock across a call, or a job, under `--overlap`** (K30). The new program could honour a lock only by waiting, which is an upgrade without overlap, and now the default. Three mends were reasoned, and none built.
+  Holding the new program's call is too late, since it has decided to charge. Refusing a call that equals an open one of the old program would fail honest twins, and miss any with a nonce. Counting held mutexes in Go's overlay would miss a map of open orders, and a lock that is taken later.
 - **A late crash halts a server** (`late-crash-halts-a-stock-go-server`). Restarting by default would silently empty a ledger in memory. Demanding a choice would fail every deployment that follows the earlier manual. The manual now shows the flag.
 
-`tests/languages/test_open_engine.py` shows all four.
+`tests/languages/test_open_engine.py` shows all three.

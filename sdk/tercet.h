@@ -35,6 +35,7 @@ typedef enum {
   TERCET_CALL_RESULT = 2,  // The end of a tercet_call().
   TERCET_SAVE = 3,         // An upgrade is under way: see tercet_ask_to_save().
   TERCET_TIMER = 4,        // Only for a program that asks: see tercet_timers.h.
+  TERCET_WORK_QUERY = 5,   // Likewise: see tercet_report_work().
 } tercet_event_kind;
 
 // Each text is followed by a zero byte, and the body by eight, so it can be scanned by words.
@@ -106,6 +107,11 @@ TERCET_IMPORT(nothing_to_save) void tercet_nothing_to_save(void);
 // Says whether the program has work in hand that no open request stands for, such as a capture that
 // follows a reply. An upgrade waits for that as for a request, or is refused.
 TERCET_IMPORT(mark_work) void tercet_mark_work(bool has_work);
+
+// For a language's runtime: whether a task that a request or a timer began has yet to end. An
+// upgrade waits for that too. After TERCET_ASK_ME, each TERCET_WORK_QUERY needs a new report.
+typedef enum { TERCET_NO_WORK, TERCET_SOME_WORK, TERCET_ASK_ME } tercet_work_report;
+TERCET_IMPORT(report_work) void tercet_report_work(tercet_work_report report);
 
 // The guest's --memory-mib, which may rise while it runs. It is for a garbage collector.
 TERCET_IMPORT(memory_mib) uint32_t tercet_memory_mib(void);

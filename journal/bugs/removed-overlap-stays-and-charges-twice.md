@@ -8,8 +8,8 @@ Found by: a model's outside check of a tenant's work with the SDKs, at 7e8ce1c3.
 
 **Cause.** The templates set `overlap`, and said to remove the line, which changes nothing.
 
-**Mend.** The templates do not set it.
+**Mend.** The templates do not set it, and an upgrade whose manifest lacks it turns it off.
 
-**Test.** `test_its_upgrades_do_not_overlap_since_a_lock_would_not_hold`
+**Test.** `test_its_upgrades_do_not_overlap_since_a_lock_would_not_hold`, `test_a_manifest_that_lacks_overlap_turns_it_off`
 
 **Cost.** Their upgrades hold requests while a slow call is open.

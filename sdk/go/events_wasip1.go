@@ -61,10 +61,14 @@ func dispatch(next event) {
 	result, stop, save := waiting.calls[next.id], waiting.stop, waiting.save
 	delete(waiting.calls, next.id)
 	if next.kind == kindTimer {
+		beginServing()
 		go runDueTimer(waiting.timer)
 	}
 	waiting.Unlock()
 
+	if next.kind == kindWorkQuery {
+		answerWorkQuery(stop != nil)
+	}
 	if next.kind == kindSave {
 		close(saveBegan)
 		isSaving.Store(true)

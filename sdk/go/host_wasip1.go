@@ -41,6 +41,9 @@ func hostCheckInput() uint32
 //go:wasmimport tercet mark_work
 func hostMarkWork(count uint32)
 
+//go:wasmimport tercet report_work
+func hostReportWork(report uint32)
+
 //go:wasmimport tercet memory_mib
 func hostMemoryMiB() uint32
 
@@ -77,9 +80,10 @@ func hostFailedWebhook(after unsafe.Pointer, afterSize uint32, buffer unsafe.Poi
 func hostSecret(name unsafe.Pointer, nameSize uint32, buffer unsafe.Pointer, capacity uint32) int32
 
 const (
-	kindSave  = 3
-	kindTimer = 4
-	maxBody   = 16 << 20
+	kindSave      = 3
+	kindTimer     = 4
+	kindWorkQuery = 5
+	maxBody       = 16 << 20
 )
 
 // What hostCheckInput says.

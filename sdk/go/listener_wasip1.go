@@ -21,6 +21,7 @@ func (own listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	beginServing()
 	return connection{accepted.(*net.TCPConn)}, nil
 }
 

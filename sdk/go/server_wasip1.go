@@ -22,6 +22,7 @@ func serve(handler http.Handler) error {
 		if err != nil {
 			return err
 		}
+		beginServing()
 		go serveConnection(accepted.(*net.TCPConn), handler)
 	}
 }

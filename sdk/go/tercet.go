@@ -69,7 +69,7 @@ func Go(work func()) {
 }
 
 // OnStop is for a program with jobs in the background. Without it an upgrade waits until every
-// goroutine rests, and is refused if they never do.
+// goroutine rests, and those begun since the first request have ended. It is refused if they never do.
 //
 // It has stop called as soon as no request is open, before any function of OnUpgrade. That must
 // have the jobs end, and wait for them:

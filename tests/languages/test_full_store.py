@@ -40,3 +40,10 @@ class FullStore(ClusterTest):
 
     def test_go_books_every_charge(self):
         self.check_that_every_charge_is_booked("hoarder-go", "--listen")
+
+    def test_a_full_store_sends_what_needs_no_room(self):
+        partner = self.enterContext(Outside(is_held=lambda *_: False))
+        self.cluster.run("deploy", "shop", BUILD / "languages/javascript.wasm", "--data-mib=2", "--allow-call", partner.origin)
+        self.addCleanup(self.cluster.run, "stop", "shop", "--yes")
+        self.assertEqual(self.cluster.insist("shop", "POST", "/fillStore").status, 200)
+        self.assertEqual(self.cluster.insist("shop", "POST", f"/sendAndDelete?says&url={partner.origin}/").json, "sent")

@@ -10,9 +10,9 @@ from teller_scene import TellerScene
 
 class OpenBugs(TellerScene):
     @open_bug
-    def test_an_upgrade_drops_no_unmarked_work_that_sleeps(self):
+    def test_an_upgrade_drops_no_unmarked_work_that_has_no_goroutine_yet(self):
         self.serve("teller-go", "--restart-on-crash")
-        self.ask("/sleep-and-book")
+        self.ask("/book-after-a-while")
         self.upgrade("--time-limit=60s", check=False)
         time.sleep(11)
         demand(self.ask("/booked").body == b"+", "work that followed a reply was never done")
@@ -29,14 +29,6 @@ class OpenBugs(TellerScene):
         self.bank.answering.set()
         wait([first, second])
         demand(len(self.charges) == 1, f"one order was charged {len(self.charges)} times")
-
-    @open_bug
-    def test_one_key_in_the_store_is_no_word_that_memory_may_go(self):
-        self.serve("teller-go")
-        self.ask("/book")
-        self.ask("/remember")
-        self.upgrade(check=False)
-        demand(self.ask("/remember").body == b"2", "the upgrade discarded what was in memory")
 
     @open_bug
     def test_a_request_that_crashes_after_another_was_answered_does_not_halt_a_server(self):

@@ -120,6 +120,68 @@ class Tellers(TellerScene):
         self.assertRefused(self.upgrade(check=False), "--discard-memory")
         self.upgrade("--restart-on-crash")
 
+    def test_a_manifest_that_lacks_overlap_turns_it_off(self):
+        self.serve("teller-go", "--overlap", "--restart-on-crash")
+        self.pool.submit(self.ask, "/charge-once")
+        wait_until("the bank is asked", lambda: self.charges)
+        manifest = self.cluster.folder / "tercet.toml"
+        manifest.write_text("restart-on-crash = true")
+        self.assertRefused(self.upgrade("--manifest", manifest, "--time-limit=1s", check=False), "did not finish")
+        self.upgrade("--manifest", manifest, "--overlap")
+
+    def test_one_key_in_the_store_is_no_word_that_memory_may_go(self):
+        self.serve("teller-go")
+        self.ask("/book")
+        self.ask("/remember")
+        self.assertRefused(self.upgrade(check=False), "--discard-memory")
+        self.assertEqual(self.ask("/remember").body, b"2")
+
+    def upgrade_amid_unmarked_work(self, guest):
+        self.serve(guest, "--restart-on-crash", "--env=TICKS=1", "--env=CALLS=123456")
+        self.bank.answering.set()
+        self.ask("/book")
+        self.ask("/unmarked")
+        self.upgrade("--time-limit=1s", "--discard-memory")
+        self.ask("/unmarked")
+        self.assertRefused(self.upgrade("--env=V=3", "--time-limit=1s", check=False), "has yet to end")
+        self.ask("/book")
+        self.upgrade("--env=V=3", "--time-limit=60s")
+        self.assertEqual(self.ask("/booked").body, b"+++")
+
+    def test_an_upgrade_waits_for_unmarked_work_in_go_and_not_for_a_ticker(self):
+        self.upgrade_amid_unmarked_work("teller-go")
+
+    def test_an_upgrade_waits_for_unmarked_work_in_javascript_and_not_for_a_ticker(self):
+        self.upgrade_amid_unmarked_work("teller")
+
+    def overlap_amid_unmarked_work(self, guest):
+        self.serve(guest, "--overlap", "--env=TICKS=1", "--env=CALLS=1234")
+        self.ask("/book")
+        self.ask("/unmarked")
+        charge = self.pool.submit(self.ask, "/charge")
+        wait_until("the bank is asked", lambda: self.charges)
+        self.upgrade()
+        self.bank.answering.set()
+        self.assertEqual(charge.result().status, 200)
+        self.ask("/book")
+        self.upgrade("--env=V=3")  # It waits until the first program has ended.
+        self.assertEqual(self.ask("/booked").body, b"+++")
+
+    def test_unmarked_work_in_go_outlives_the_requests_of_an_overlap(self):
+        self.overlap_amid_unmarked_work("teller-go")
+
+    def test_unmarked_work_in_javascript_outlives_the_requests_of_an_overlap(self):
+        self.overlap_amid_unmarked_work("teller")
+
+    def test_the_task_of_a_javascript_timer_calls_only_if_that_commits(self):
+        self.serve("teller")
+        self.bank.answering.set()
+        self.ask("/timer/failing")
+        wait_until("it has failed", lambda: "does not leave" in self.cluster.run("logs", "shop").stdout)
+        self.ask("/timer/sound")
+        wait_until("it is booked", lambda: self.ask("/booked").body == b"+")
+        self.assertEqual(len(self.charges), 1)
+
     def test_a_program_with_an_async_timer_does_not_start(self):
         self.serve("teller")
         self.assertRefused(self.upgrade("--env=ASYNC=1", check=False), "as it started")

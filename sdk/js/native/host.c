@@ -94,6 +94,12 @@ NATIVE(nothing_to_save) {
   return JS_UNDEFINED;
 }
 
+// reportWork(hasWork)
+NATIVE(report_work) {
+  tercet_report_work(JS_ToBool(js, argv[0]) ? TERCET_SOME_WORK : TERCET_NO_WORK);
+  return JS_UNDEFINED;
+}
+
 // markWork(hasWork)
 NATIVE(mark_work) {
   tercet_mark_work(JS_ToBool(js, argv[0]));
@@ -118,6 +124,7 @@ void define_host_functions(JSContext* js, JSValueConst native) {
       JS_CFUNC_DEF("exit", 1, exit_with),
       JS_CFUNC_DEF("nothingToSave", 0, nothing_to_save),
       JS_CFUNC_DEF("markWork", 1, mark_work),
+      JS_CFUNC_DEF("reportWork", 1, report_work),
       JS_CFUNC_DEF("saved", 0, saved)};
   DEFINE_NATIVES(js, native, functions);
 }

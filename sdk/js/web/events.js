@@ -1,7 +1,7 @@
 // Events and abort signals. A target has no parent, so nothing bubbles.
 import { reportError } from "./console.js";
 import { native } from "./native.js";
-import { setTimeout } from "./timers.js";
+import { setTimeLimit } from "./timers.js";
 
 const isStopped = Symbol("is stopped");
 const isTrusted = Symbol("is trusted");
@@ -183,7 +183,7 @@ export class AbortSignal extends EventTarget {
   static timeout(delay) {
     const signal = new AbortSignal();
     signal[limit] = { due: native.now() + Math.max(delay | 0, 0), source: signal };
-    setTimeout(expire, delay, signal);
+    setTimeLimit(expire, delay, signal);
     return signal;
   }
 

@@ -4,8 +4,9 @@ import { streamLibrary } from "./libraries.js";
 import { allowsBody, linesIn, REDIRECTS, Request, responseOf, takeContent } from "./messages.js";
 import { internal, native, refusal, unnoted } from "./native.js";
 import { STATUS_TEXTS } from "./status_texts.js";
-import { checkNoTransaction } from "./store.js";
+import { checkNoTransaction, timerInHand } from "./store.js";
 import { URL } from "./url.js";
+import { beginWait, endWait, enterTask } from "./work.js";
 
 // The longest that Tercet allows.
 const TIMEOUT_MS = 60_000;
@@ -31,7 +32,10 @@ function call({ method, url, lines, content }, signal, due) {
     if (id < 0) throw refusal("call", id);
     const abort = () => hasTimedOut(signal) || reject(signal.reason);
     signal?.addEventListener("abort", abort);
+    const isWork = beginWait();
     openCalls.set(id, (result) => {
+      endWait(isWork);
+      enterTask(isWork);
       signal?.removeEventListener("abort", abort);
       if (result.status !== 0) return resolve(result);
       timeOutIfDue(signal);
@@ -58,8 +62,8 @@ function follow({ method, url, lines, content }, status, location) {
 
 export function fetch(input, init) {
   // It throws, where a rejected promise would let the transaction commit.
-  checkNoTransaction();
-  return send(input, init);
+  if (!timerInHand) checkNoTransaction();
+  return send(input, init, timerInHand);
 }
 
 // A body's stream may never end.
@@ -80,7 +84,8 @@ function unlessEncoded(lines, body) {
   return new (streamLibrary().ReadableStream)({ start: (source) => source.error(new TypeError(`The gateway did not decode ${encoding}`)) });
 }
 
-async function send(input, init) {
+// A timer's handler has no way to begin a task but inside its transaction, which is over by the first await here.
+async function send(input, init, timer) {
   const request = new Request(input, init);
   let next = {
     method: request.method,
@@ -89,6 +94,7 @@ async function send(input, init) {
     lines: native.withoutHeader(linesIn(request), "accept-encoding"),
     content: await unlessAborted(takeContent(request), request[internal].signal),
   };
+  if (timer && !timer.hasCommitted) throw new TypeError("The timer's transaction failed, so its call does not leave");
   const { signal } = request[internal];
   let due = dueTimeOf(signal);
   const span = due - native.now();

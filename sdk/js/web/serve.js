@@ -8,6 +8,7 @@ import { BAD_HEADERS, internal, native, refusal, unnoted } from "./native.js";
 import { refuseAsync, runDueTimer } from "./store.js";
 import { onTimer, setTimeout } from "./timers.js";
 import { URL } from "./url.js";
+import { enterTask } from "./work.js";
 
 const ownOrigin = `http://${native.guestName}`;
 
@@ -24,7 +25,10 @@ const context = { waitUntil, passThroughOnException() {} };
 // A program that makes a call at its top level may get requests before it has a handler.
 const started = Promise.withResolvers();
 let handler = {
-  fetch: (...parameters) => started.promise.then(() => handler.fetch(...parameters)),
+  fetch: (...parameters) => started.promise.then(() => {
+    enterTask(true);
+    return handler.fetch(...parameters);
+  }),
   save: () => started.promise.then(() => handler.save?.(env)),
 };
 
@@ -66,6 +70,7 @@ function originOf(headers) {
 const urlOf = (origin, target) => (native.isNormalTarget(target) ? origin + target : new URL(origin + target).href);
 
 function onRequest(id, method, target, headers, body) {
+  enterTask(true);
   const content = body.byteLength === 0 || method === "GET" || method === "HEAD" ? null : body;
   try {
     const result = handler.fetch(requestOf({ headers, content, method, url: urlOf(originOf(headers), target) }), env, context);
@@ -87,6 +92,7 @@ async function onSave() {
 }
 
 function onStoredTimer() {
+  enterTask(true);
   try {
     runDueTimer((transaction, timer) => handler.timer(transaction, timer, env, context));
   } catch (error) {

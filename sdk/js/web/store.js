@@ -80,12 +80,20 @@ class Transaction {
 
 native.storeSetUp(Transaction.prototype, Object.create(Iterator.prototype), checked);
 
+export let timerInHand = null;
+
 // The transaction also removes the timer, so unless it commits, the timer comes again.
 export function runDueTimer(handle) {
-  transact((transaction) => {
-    const timer = native.takeTimer();
-    return timer && handle(transaction, { name: stringOrBytes(timer.name), payload: stringOrBytes(timer.payload) });
-  });
+  timerInHand = { hasCommitted: false };
+  try {
+    transact((transaction) => {
+      const timer = native.takeTimer();
+      return timer && handle(transaction, { name: stringOrBytes(timer.name), payload: stringOrBytes(timer.payload) });
+    });
+    timerInHand.hasCommitted = true;
+  } finally {
+    timerInHand = null;
+  }
 }
 
 // Runs `body`, and returns what it does. Then all of its writes stand. If this throws, none does.

@@ -2,6 +2,7 @@
 // so they wait in a list. A binary heap has the first of each list, earliest first.
 import { reportError } from "./console.js";
 import { native } from "./native.js";
+import { beginWait, endWait, enterTask } from "./work.js";
 
 const heap = [];
 const byId = new Map();
@@ -46,10 +47,11 @@ function dequeue(timer) {
   }
 }
 
-function add(callback, delay, parameters, repeats) {
+function add(callback, delay, parameters, repeats, isAwaited = true) {
   if (typeof callback !== "function") throw new TypeError("A timer needs a function");
   delay = delay >= 1 && delay <= 0x7fffffff ? delay | 0 : 1;
-  const timer = { id: ++lastId, due: 0, at: 0, previous: undefined, next: undefined, callback, parameters, delay, repeats };
+  const isWork = beginWait(isAwaited);
+  const timer = { id: ++lastId, due: 0, at: 0, previous: undefined, next: undefined, callback, parameters, delay, repeats, isWork, isAwaited };
   byId.set(timer.id, timer);
   enqueue(timer);
   native.wakeAt(heap[0].due);
@@ -58,11 +60,14 @@ function add(callback, delay, parameters, repeats) {
 
 export const setTimeout = (callback, delay, ...parameters) => add(callback, delay, parameters, false);
 export const setInterval = (callback, delay, ...parameters) => add(callback, delay, parameters, true);
+// No upgrade waits for this one.
+export const setTimeLimit = (callback, delay, ...parameters) => add(callback, delay, parameters, false, false);
 
 export function clearTimeout(id) {
   const timer = byId.get(typeof id === "string" ? Number(id) : id);
   if (!timer) return;
   byId.delete(timer.id);
+  endWait(timer.isWork && timer.isAwaited);
   dequeue(timer);
 }
 
@@ -76,6 +81,7 @@ export function onTimer() {
     } else {
       clearTimeout(timer.id);
     }
+    enterTask(timer.isWork);
     try {
       timer.callback.apply(undefined, timer.parameters);
     } catch (error) {

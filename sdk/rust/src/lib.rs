@@ -46,8 +46,8 @@ pub use timers::{on_timer, FailedWebhook, Timer, Webhook};
 /// If a handler panics before it first awaits a call or a sleep, its request is undone and gets 500.
 pub fn serve<Answer: Future<Output = Response>>(mut handler: impl FnMut(Request) -> Answer) {
     let mut executor = executor::Executor::default();
-    executor.run_until_stalled();
     executor::begin_serving();
+    executor.run_until_stalled();
     raw::ask_to_stop();
     raw::ready();
     loop {

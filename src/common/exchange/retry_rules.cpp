@@ -100,10 +100,13 @@ bool is_random_key(ByteView key) {
 bool says_nothing_was_done(const Response& reply, Format format) {
   if (reply.status < 400 || !format_rules::frees_keys(format)) return false;
   if (!format_rules::frees_keys_by_own_header(format)) return frees_key_in_format4(reply);
-  for (ByteView headers = reply.headers; !headers.empty();) {
+  return has_true_header(reply.headers, kNothingDoneHeader);
+}
+
+bool has_true_header(ByteView headers, ByteView wanted) {
+  while (!headers.empty()) {
     const ByteView name = take_until(headers, ':');
-    if (is_named(take_until(headers, '\n'), "true") && is_named(name, kNothingDoneHeader))
-      return true;
+    if (is_named(take_until(headers, '\n'), "true") && is_named(name, wanted)) return true;
   }
   return false;
 }

@@ -16,6 +16,9 @@ bool may_change_on_retry(ByteView name);
 // Whether the key is a UUID of version 4 or 7, whose random bits no stranger can guess.
 bool is_random_key(ByteView key);
 
+// Whether a header of that name, which is in lower case, has the value "true".
+bool has_true_header(ByteView headers, ByteView wanted);
+
 // No framework adds it, and gateways take it off the results of calls. So it is the guest's own
 // word.
 constexpr ByteView kNothingDoneHeader = "tercet-nothing-done";

@@ -26,8 +26,8 @@ size_t LastRoom::pages_to_book(const NodeTable& nodes, size_t result_size, size_
 
 // An earlier result may need no booking. It holds this one up only for a program that soon wakes.
 bool LastRoom::has_room_for_result(FileSystem& files, size_t size, size_t reserved,
-                                   uint64_t wakes_at) const {
-  size_t owed = 0;
+                                   uint64_t wakes_at, size_t queued) const {
+  size_t owed = queued * margin_of(files.nodes());
   for (const Unbooked& result : unbooked_) owed += wakes_at <= result.until ? result.pages : 0;
   return !lacks_room(files, owed + pages_to_book(files.nodes(), size, reserved));
 }

@@ -18,9 +18,9 @@ namespace tercet::files {
 class LastRoom {
  public:
   // `reserved` is StoreReserve::blocks(). `wakes_at` is when the program will run again if it is
-  // given nothing.
-  bool has_room_for_result(FileSystem& files, size_t size, size_t reserved,
-                           uint64_t wakes_at) const;
+  // given nothing. `queued` results have been let in, and await an old program's turn.
+  bool has_room_for_result(FileSystem& files, size_t size, size_t reserved, uint64_t wakes_at,
+                           size_t queued) const;
   // Whether it may be the booking of a handler that has slept, and so may use the StoreReserve.
   bool expects_booking(uint64_t now) const { return uncommitted_ > 0 && now <= expected_until_; }
 

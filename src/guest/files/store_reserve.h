@@ -33,6 +33,8 @@ DataFill measure_fill(FileSystem& files);
 
 // Whether a call with this method may have an outcome to book.
 constexpr bool needs_reserve(ByteView method) { return method != "GET" && method != "HEAD"; }
+// By this header a call says that its booking takes no room, so it leaves a full store too.
+constexpr ByteView kNeedsNoRoomHeader = "tercet-needs-no-room";
 
 // Part of a process's state, so a crash's replay sees it change as the first run did.
 class StoreReserve {

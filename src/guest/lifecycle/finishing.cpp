@@ -18,8 +18,21 @@ bool is_of_a_halted_guest(const Finishing& finishing) {
   return finishing.supervisor.process().phase() == guest::Phase::kHalted;
 }
 
-// Or else there is nothing to wait for. A call that is still open at the limit is left to the new
-// program.
+bool is_late(const Finishing& finishing) {
+  return finishing.supervisor.process().now() >= order_of(finishing).until;
+}
+
+const guest::UnmarkedWork& unmarked_work(const Finishing& finishing) {
+  return finishing.supervisor.process().marks().unmarked_work;
+}
+
+// A call that is still open at the limit is left to the new program.
+bool has_finished_known_work(const Finishing& finishing) {
+  return finishing.supervisor.is_at_rest() && !finishing.has_open_requests &&
+         (!finishing.awaits_calls || is_late(finishing));
+}
+
+// Or else there is nothing to wait for.
 bool has_finished(const Finishing& finishing) {
   const Supervisor::Order& order = order_of(finishing);
   if (order.upgrade.force || order.terms().keeps_running || is_of_a_halted_guest(finishing) ||
@@ -27,27 +40,35 @@ bool has_finished(const Finishing& finishing) {
     return true;
   }
   if (finishing.drains) return finishing.supervisor.is_at_rest();
-  return finishing.supervisor.is_at_rest() && !finishing.has_open_requests &&
-         (!finishing.awaits_calls || finishing.supervisor.process().now() >= order.until);
+  return has_finished_known_work(finishing) &&
+         (!unmarked_work(finishing).may_exist() ||
+          (order.terms().discards_memory && is_late(finishing)));
 }
 
 }  // namespace
 
 VirtualTime Finishing::end() const {
   const Supervisor::Order& order = order_of(*this);
-  const bool has_only_calls = !has_open_requests && awaits_calls && !order.is_of_format3();
-  return order.until + (has_only_calls ? kTimeToComeToRest : 0s);
+  const bool gives_up_work = order.terms().discards_memory && unmarked_work(*this).may_exist();
+  const bool goes_on =
+      !has_open_requests && (awaits_calls || gives_up_work) && !order.is_of_format3();
+  return order.until + (goes_on ? kTimeToComeToRest : 0s);
 }
 
 VirtualTime Finishing::next_step(VirtualTime next) const {
   const Supervisor::Order& order = order_of(*this);
   const VirtualTime now = supervisor.process().now();
   const VirtualTime limit = now < order.until ? order.until : end();
-  return std::max({now, order.from, has_finished(*this) ? now : std::min(next, limit)});
+  const bool is_due = has_finished(*this) || must_ask_about_work();
+  return std::max({now, order.from, is_due ? now : std::min(next, limit)});
 }
 
 bool Finishing::is_over() const {
   return has_finished(*this) || supervisor.process().now() >= end();
+}
+
+bool Finishing::must_ask_about_work() const {
+  return unmarked_work(*this).must_ask() && has_finished_known_work(*this);
 }
 
 std::string Finishing::refusal() const {
@@ -61,7 +82,9 @@ std::string Finishing::refusal() const {
   }
   if (has_finished(*this)) return "";
   if (order.is_of_format3()) return Format3Upgrade::kLateFinish;
-  return explain_late_finish(has_open_requests, order.limit_or(Supervisor::kFinishLimit));
+  const Duration limit = order.limit_or(Supervisor::kFinishLimit);
+  return has_finished_known_work(*this) ? explain_unmarked_work(limit)
+                                        : explain_late_finish(has_open_requests, limit);
 }
 
 }  // namespace tercet::replica

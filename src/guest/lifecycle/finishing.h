@@ -21,6 +21,8 @@ struct Finishing {
   // When it must next be judged, if the program's own next step is at `next`.
   VirtualTime next_step(VirtualTime next) const;
   bool is_over() const;
+  // Whether all that is left to know is if the program has unmarked work.
+  bool must_ask_about_work() const;
   // Once it is over: why the upgrade is refused. Empty if it goes ahead.
   std::string refusal() const;
 };

@@ -17,8 +17,11 @@ constexpr const char* kMemoryWouldGo =
     "it has served, and has neither saved nor stored anything, so a restart would lose all that it "
     "knows. If its memory may go, give --discard-memory";
 constexpr const char* kMemoryMightMatter =
-    "it has served, and has neither saved nor put a key in the store. Its files may not hold all "
-    "that it knows. If they do, give --restart-on-crash, or for this once --discard-memory";
+    "it has served, and has not saved. Its store and files may not hold all that it knows. If they "
+    "do, give --restart-on-crash, or for this once --discard-memory";
+constexpr const char* kCannotShareStore =
+    "the new program was built with an earlier SDK, whose transactions are not safe beside the old "
+    "program. Give --no-overlap";
 constexpr const char* kCallWouldBeDropped =
     "the old program had saved with a call still open, whose result would be lost. --time-limit "
     "gives it longer, and --force gives that up";
@@ -26,6 +29,13 @@ constexpr const char* kCallWouldBeDropped =
 // Before format 5 a guest with data is never refused.
 const char* explain_loss_of_memory(const guest::Process& process) {
   return process.has_data() ? kMemoryMightMatter : kMemoryWouldGo;
+}
+
+// The old program may need it for the work that it has begun.
+bool removes_a_secret(const GuestSpec& spec, const Revision& next) {
+  return std::ranges::any_of(spec.secrets.value, [&](const GuestSecret& secret) {
+    return find_secret(next.secrets.value, secret.kind, secret.name) == nullptr;
+  });
 }
 
 }  // namespace
@@ -181,6 +191,13 @@ void Supervisor::give_request(guest::GuestEvent request) {
   process_->wake(std::move(request));
 }
 
+bool Supervisor::can_take_result(uint64_t call, size_t size) const {
+  const std::optional<Draining>& old = draining();
+  const uint64_t wakes_at =
+      std::min(process_->deadline_as_uptime(), old ? old->wakes_at : UINT64_MAX);
+  return process_->can_take_result(call, size, wakes_at, old ? old->results.size() : 0);
+}
+
 void Supervisor::give_result(guest::GuestEvent result) {
   savepoint_.note_waking(*process_, &result);
   TakenResults& results = plain_.results.value;
@@ -194,6 +211,12 @@ void Supervisor::give_result(guest::GuestEvent result) {
 // Undoing needs no record of it: the process then watches again, and the timer is still due.
 void Supervisor::give_timer_event() {
   const guest::GuestEvent event = guest::GuestEvent::timer();
+  savepoint_.note_waking(*process_, &event);
+  process_->wake(event);
+}
+
+void Supervisor::ask_about_work() {
+  const guest::GuestEvent event = guest::GuestEvent::work_query();
   savepoint_.note_waking(*process_, &event);
   process_->wake(event);
 }
@@ -416,8 +439,9 @@ bool Supervisor::takes_result_in_save() const {
          process_->phase() == Phase::kWaiting && plain_.results.value.has_room();
 }
 
-// To have asked to save proves nothing: an SDK may do that for every program. Nor does a file,
-// which may be a log. With --restart-on-crash, the tenant has said that the files are enough.
+// To have asked to save proves nothing: an SDK may do that for every program. Nor does a file or a
+// key, which may be a log. With --restart-on-crash, the tenant has said that the files are enough,
+// and with --overlap that the store is.
 bool Supervisor::would_lose_memory() const {
   const Order& order = *plain_.order;
   if (order.is_of_format3() || order.upgrade.force || order.terms().discards_memory ||
@@ -428,10 +452,8 @@ bool Supervisor::would_lose_memory() const {
   const bool has_word = needs_word && (spec_.restart_on_crash || order.upgrade.to.restart_on_crash);
   if (!process_->has_data())
     return !((has_word || spec_.calls.value.overlap) && has_yet_to_use_its_store(*process_));
-  // Timers and webhooks make a store too.
-  const bool uses_store =
-      spec_.calls.value.overlap ? process_->has_store() : process_->has_put_a_key();
-  return needs_word && !has_word && !order.has_saved.value && !uses_store;
+  return needs_word && !has_word && !order.has_saved.value &&
+         !(spec_.calls.value.overlap && process_->has_store());
 }
 
 // The process may be in the midst of anything. It is opened again, as from a snapshot.
@@ -466,7 +488,7 @@ void Supervisor::refuse_upgrade(std::string why, VirtualTime at) {
 bool Supervisor::may_overlap() const {
   const UpgradeTerms& terms = plain_.order->terms();
   if (format_rules::upgrades_without_guessing(effects_.format()) &&
-      hides_its_transactions(*process_)) {
+      (hides_its_transactions(*process_) || removes_a_secret(spec_, plain_.order->upgrade.to))) {
     return false;
   }
   return format_rules::drains_old_programs(spec_.format) && !plain_.order->is_of_format3() &&
@@ -620,11 +642,15 @@ void Supervisor::start_afresh(VirtualTime at) {
   plain_.cleared = 0;
   const bool gets_results = plain_.is_trial && !plain_.order->upgrade.force;
   files::StoreReserve reserve = gets_results ? process_->reserve() : files::StoreReserve{};
+  files::LastRoom last_room = process_->marks().last_room;
   const Result<> started =
       replace_process(plain_.is_trial ? revised(spec_, plain_.order->upgrade.to) : spec_, {});
   if (!started && !plain_.is_trial) return halt(started.error().message, at);
   if (!started) return abort("the new program cannot start: " + started.error().message);
-  process_->inherit_reserve(std::move(reserve));
+  if (plain_.is_trial && plain_.order->drains.value && hides_its_transactions(*process_) &&
+      format_rules::upgrades_without_guessing(effects_.format()))
+    return abort(kCannotShareStore);
+  process_->inherit_reserve(std::move(reserve), std::move(last_room));
   if (plain_.is_trial) plain_.order->pace = {};
   if (plain_.is_trial && plain_.order->step.value) plain_.order->step.value.emplace();
   plain_.runs_successor = plain_.is_trial;
@@ -756,6 +782,11 @@ void Supervisor::step_draining(VirtualTime time, VirtualTime horizon, uint64_t l
     process_->wake(std::move(old.results.front()));
     old.results.pop_front();
   } else if (is_between_transactions(*process_)) {
+    if (process_->marks().unmarked_work.must_ask() && !old.awaits_results() &&
+        !process_->marks().has_work && !effects_.has_request_through(old.last_request)) {
+      old.chains.value.on_timeout();
+      return process_->wake(guest::GuestEvent::work_query());
+    }
     old.wakes_at = process_->deadline_as_uptime();
     return change_turn(Stage::kServing);
   } else if (process_->phase() != Phase::kHalted) {

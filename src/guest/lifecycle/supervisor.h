@@ -39,6 +39,7 @@ class Supervisor {
     // Whether a call that may write has left, and the program has yet to get its result.
     virtual bool has_unbooked_call() const = 0;
     virtual size_t open_requests() const = 0;
+    virtual bool has_request_through(uint64_t request) const = 0;  // That is open.
     virtual void tell_tenant(ByteView text, VirtualTime at) = 0;
     // The guest is as if it had never taken this request.
     virtual void on_contained(uint64_t request) = 0;
@@ -194,12 +195,15 @@ class Supervisor {
   bool owes_results() const { return plain_.results.value.has_due(); }
   // Whether a program that is ending its jobs, in its save, waits and may be given a result.
   bool takes_result_in_save() const;
+  // Whether the program has room for it, and the store for its booking.
+  bool can_take_result(uint64_t call, size_t size) const;
 
   // While it serves, whatever reaches the process goes through these.
   void give_request(guest::GuestEvent request);
   void give_result(guest::GuestEvent result);
   void give_owed_result() { give_result(plain_.results.value.take_due()); }
   void give_timer_event();
+  void ask_about_work();
   void time_out();
   bool run(VirtualTime horizon, uint64_t limit);  // As the Process's.
   // At the end of each call to the outside. For a reply or a call, zero says that it was refused.
@@ -236,7 +240,11 @@ class Supervisor {
   std::optional<Draining>& draining() { return plain_.draining.value; }
   bool is_old_programs_turn() const { return plain_.stage == Stage::kDraining; }
   // These four require that it serves, and that an old program drains.
-  bool old_program_has_work() const { return other_process_->marks().has_work; }
+  bool old_program_has_work() const {
+    const guest::ProgramMarks& marks = other_process_->marks();
+    return marks.has_work ||
+           (marks.unmarked_work.may_exist() && draining()->chains.value.unsent().empty());
+  }
   bool can_give_turn() const;
   void give_turn(VirtualTime at);
   void end_draining();

@@ -80,6 +80,14 @@ std::string explain_late_finish(bool has_open_requests, Duration limit) {
                           "tercet_ask_to_stop() or Go's OnStop would");
 }
 
+std::string explain_unmarked_work(Duration limit) {
+  return fmt::format(
+      "the old program did not finish within {} s: a goroutine, timeout or call that it began "
+      "while "
+      "serving has yet to end. --time-limit gives it longer, and --discard-memory then gives it up",
+      limit_in_seconds(limit));
+}
+
 std::string explain_late_save(const guest::Process& process, Duration limit) {
   return fmt::format("the old program did not save within {} s. --time-limit gives it longer. {}",
                      limit_in_seconds(limit),

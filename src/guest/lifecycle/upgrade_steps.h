@@ -54,6 +54,7 @@ class UpgradeStep {
 
 // What to tell the tenant of a step that has not ended within `limit`.
 std::string explain_late_finish(bool has_open_requests, Duration limit);
+std::string explain_unmarked_work(Duration limit);
 std::string explain_late_save(const guest::Process& process, Duration limit);
 std::string explain_late_start(const guest::Process& process, Duration limit);
 

@@ -10,10 +10,12 @@ namespace tercet::guest {
 
 struct GuestEvent {
   uint64_t id = 0;    // The number by which the guest knows the request or the call.
-  SharedBytes input;  // One encoded Input. Empty for the word to save, and for a timer.
+  SharedBytes input;  // One encoded Input. Empty for the word to save, and for those below.
 
   static GuestEvent timer() { return {UINT64_MAX}; }
   bool is_timer() const { return id == UINT64_MAX; }
+  static GuestEvent work_query() { return {UINT64_MAX - 1}; }  // See UnmarkedWork.
+  bool is_work_query() const { return id == UINT64_MAX - 1; }
 
   TERCET_FIELDS(id, input)
 };

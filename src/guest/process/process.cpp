@@ -153,11 +153,11 @@ bool Process::run(VirtualTime horizon, uint64_t limit) {
   return true;
 }
 
-bool Process::can_take_result(uint64_t call, size_t size) const {
+bool Process::can_take_result(uint64_t call, size_t size, uint64_t wakes_at, size_t queued) const {
   if (context_.manages_last_room() && context_.reserve.awaits(call) &&
       !context_.marks.last_room.has_room_for_result(
-          *context_.files, size, context_.reserve.blocks(context_.files->nodes()),
-          deadline_as_uptime()))
+          *context_.files, size, context_.reserve.blocks(context_.files->nodes()), wakes_at,
+          queued))
     return false;
   return !context_.server || context_.server->sockets.has_room_for_result(
                                  size, most_events(), max_body(context_.format));
@@ -168,6 +168,8 @@ void Process::wake(GuestEvent event) {
   context_.state.phase = Phase::kRunning;
   context_.marks.lacks_memory = false;
   if (event.is_timer()) context_.watches_timers = false;
+  UnmarkedWork& work = context_.marks.unmarked_work;
+  event.is_work_query() ? work.on_asked() : work.on_waking();
   if (context_.keeps_reserve()) tell_reserve_of(event);
   if (context_.server) return give_to_sockets(std::move(event));
   context_.instance.finish_host_call(buffer_size_for(event));
@@ -210,6 +212,7 @@ void Process::give_to_sockets(GuestEvent event) {
 
 void Process::time_out() {
   TERCET_CHECK(phase() == Phase::kWaiting || phase() == Phase::kSleeping);
+  if (!is_nonblocking_poll()) context_.marks.unmarked_work.on_waking();
   if (context_.keeps_reserve() && !is_nonblocking_poll()) {
     context_.reserve.on_other_work();
     context_.apply_reserve();
@@ -302,6 +305,9 @@ void Process::take_files_from(Process& other) {
 void Process::take_turn_from(Process& other) {
   carry_on_from(other);
   context_.reserve = std::exchange(other.context_.reserve, {});
+  if (format_rules::manages_last_room(context_.format) &&
+      format_rules::manages_last_room(other.context_.format))
+    context_.marks.last_room = std::exchange(other.context_.marks.last_room, {});
   context_.marks.transaction.on_other_programs_turn();
   take_files_from(other);
 }
@@ -322,7 +328,8 @@ void Process::release_open_files() {
   charge(context_.files->take_cost());
 }
 
-void Process::inherit_reserve(files::StoreReserve reserve) {
+void Process::inherit_reserve(files::StoreReserve reserve, files::LastRoom last_room) {
+  if (context_.manages_last_room()) context_.marks.last_room = std::move(last_room);
   if (context_.keeps_reserve()) context_.reserve = std::move(reserve);
   context_.apply_reserve();
 }

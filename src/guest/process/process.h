@@ -97,7 +97,8 @@ class Process {
   bool run(VirtualTime horizon, uint64_t limit);
 
   // False if the result of that call, of so many bytes, must wait: see WaitingResults.
-  bool can_take_result(uint64_t call, size_t size) const;
+  // The last two are as LastRoom's.
+  bool can_take_result(uint64_t call, size_t size, uint64_t wakes_at, size_t queued) const;
   // While waiting: hands over the event.
   void wake(GuestEvent event);
   // While waiting or sleeping: the deadline has come.
@@ -143,9 +144,6 @@ class Process {
   bool has_store() const {
     return files::inspect_store(*context_.files, &files::StorePages::exists);
   }
-  bool has_put_a_key() const {
-    return files::inspect_store(*context_.files, &files::StorePages::root) != 0;
-  }
   // Whether it has a store, and no other file, named or open.
   bool has_only_a_store() const;
   bool has_open_files() const;
@@ -153,7 +151,7 @@ class Process {
   void release_open_files();
   // A new program books the results of the calls that the last one has left open.
   const files::StoreReserve& reserve() const { return context_.reserve; }
-  void inherit_reserve(files::StoreReserve reserve);
+  void inherit_reserve(files::StoreReserve reserve, files::LastRoom last_room);
   // No program will be given this result, so no room need be kept for its booking.
   void forget_call(const GuestEvent& result) { tell_reserve_of(result); }
 

@@ -27,6 +27,7 @@
 #include "guest/process/open_transaction.h"
 #include "guest/process/outside.h"
 #include "guest/process/server_state.h"
+#include "guest/process/unmarked_work.h"
 #include "guest/wasm/instance.h"
 
 namespace tercet::guest {
@@ -81,9 +82,10 @@ struct ProgramMarks {
   bool has_work = false;      // It has begun some that an upgrade must wait for, as for a request.
   bool lacks_memory = false;  // A memory.grow has been refused since it took its last event.
   files::LastRoom last_room;
+  UnmarkedWork unmarked_work;
 
   bool operator==(const ProgramMarks&) const = default;
-  TERCET_FIELDS(transaction, has_work, lacks_memory, last_room)
+  TERCET_FIELDS(transaction, has_work, lacks_memory, last_room, unmarked_work)
 };
 
 struct ProcessContext {

@@ -5,6 +5,7 @@
 #include "common/base/codec.h"
 #include "common/base/format_rules.h"
 #include "common/base/overloaded.h"
+#include "common/exchange/retry_rules.h"
 #include "guest/process/host_functions.h"
 #include "guest/process/message_rules.h"
 #include "guest/process/socket_calls.h"
@@ -27,13 +28,20 @@ struct EventLayout {
 };
 
 struct EventContent {
-  enum Kind : uint32_t { kRequest = 1, kCallResult = 2, kSave = 3, kTimer = 4 } kind;
+  enum Kind : uint32_t {
+    kRequest = 1,
+    kCallResult = 2,
+    kSave = 3,
+    kTimer = 4,
+    kWorkQuery = 5
+  } kind;
   uint16_t status;
   std::array<ByteView, 4> texts;
 };
 
 EventContent content_of(const GuestEvent& event) {
   if (event.is_timer()) return {EventContent::kTimer, 0, {}};
+  if (event.is_work_query()) return {EventContent::kWorkQuery, 0, {}};
   if (event.input.empty()) return {EventContent::kSave, 0, {}};
   return std::visit(
       Overloaded{[](const ClientInput& input) {
@@ -71,6 +79,11 @@ Value wait(ProcessContext& context, Arguments arguments) {
   context.state.has_waited = true;
   if (arguments[0] == 0) context.signal = Signal::kPoll;
   context.block(Phase::kWaiting, deadline_after(context.now(), arguments[0]));
+  if (arguments[0] != 0 && format_rules::upgrades_without_guessing(context.format)) {
+    UnmarkedWork& work = context.marks.unmarked_work;
+    if (context.state.saves != SaveWish::kNever) work.ignore_timeouts();
+    work.on_wait(context.state.deadline != kNever);
+  }
   return 0;
 }
 
@@ -130,6 +143,11 @@ Value refuse_for_full_store(ProcessContext& context) {
   return as_i64(MessageVerdict::kNoRoom);
 }
 
+bool needs_room(const ProcessContext& context, const Request& call) {
+  return context.keeps_reserve() && files::needs_reserve(call.method) &&
+         !(context.manages_last_room() && has_true_header(call.headers, files::kNeedsNoRoomHeader));
+}
+
 Value call(ProcessContext& context, Arguments arguments) {
   if (context.marks.transaction.is_open()) return as_i64(MessageVerdict::kInTransaction);
   const auto text = [&](size_t first) {
@@ -140,9 +158,9 @@ Value call(ProcessContext& context, Arguments arguments) {
   if (result == as_i64(MessageVerdict::kAccepted) &&
       context.puts_off_sending(call.request.body.size()))
     return 0;
-  const bool reserves = context.keeps_reserve() && files::needs_reserve(call.request.method);
-  if (result == as_i64(MessageVerdict::kAccepted) && reserves &&
-      !context.reserve.allows_call(*context.files)) {
+  const bool reserves =
+      result == as_i64(MessageVerdict::kAccepted) && needs_room(context, call.request);
+  if (reserves && !context.reserve.allows_call(*context.files)) {
     result = refuse_for_full_store(context);
   }
   if (result == as_i64(MessageVerdict::kAccepted)) {
@@ -175,6 +193,12 @@ Value nothing_to_save(ProcessContext& context, Arguments) {
 
 Value mark_work(ProcessContext& context, Arguments arguments) {
   context.marks.has_work = arguments[0] != 0;
+  context.marks.unmarked_work.ignore_timeouts();
+  return 0;
+}
+
+Value report_work(ProcessContext& context, Arguments arguments) {
+  context.marks.unmarked_work.on_report(arguments[0]);
   return 0;
 }
 
@@ -224,6 +248,7 @@ constexpr HostFunction kTercetFunctions[] = {
     {"ready", "", "", ready, Format::kFourth},
     {"check_input", "", "i", check_input, Format::kFourth},
     {"mark_work", "i", "", mark_work, Format::kFifth},
+    {"report_work", "i", "", report_work, Format::kFifth},
     {"memory_mib", "", "i", memory_mib, Format::kFifth},
     {"secret", "iiii", "i", read_secret, Format::kFourth},
 };

@@ -173,6 +173,11 @@ Result<> apply_manifest(const Command& command, const std::filesystem::path& fil
       fmt::print(stderr, "{} stays as it was deployed, since no upgrade changes it\n", place);
     }
   }
+  // Whoever removes this line may have added a lock, which an overlap would get round.
+  if (command.name() == "upgrade" && !seen.contains("--overlap")) {
+    return apply_setting(command, "--overlap", command.find_option("--overlap").value(),
+                         toml::value(false), {});
+  }
   return {};
 }
 

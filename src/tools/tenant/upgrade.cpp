@@ -102,7 +102,7 @@ void add_upgrade(Command root) {
   command.flag("--force", request.force,
                "Do not let the old program finish or save. What is only in its memory is lost");
   command.flag("--discard-memory", request.discard_memory,
-               "Restart it though it has served, and has neither saved nor stored anything");
+               "Restart it though it has not saved, or has unmarked work left at the time limit");
   command
       .option("--done-at", &request.done_at,
               "What ends a step for a program that does not say: a wait that blocks, even a look "

@@ -61,7 +61,7 @@ const paths = {
 
   async sendAndDelete(_, query) {
     try {
-      await fetch(query.get("url"), { method: "POST" });
+      await fetch(query.get("url"), { method: "POST", headers: { "Tercet-Needs-No-Room": query.has("says") } });
     } catch (error) {
       return Response.json(error.message);
     }

@@ -4,6 +4,24 @@ import { scan, transact } from "tercet";
 const book = () => transact((tx) => tx.put("booked", `${tx.get("booked") ?? ""}+`));
 const isOpen = () => transact((tx) => tx.get("booked"));
 
+const sleep = (span) => new Promise((resolve) => setTimeout(resolve, span));
+const tick = () => sleep(50).then(tick);
+if (process.env.TICKS) tick();
+
+async function unmarked(bank) {
+  while (isOpen().length < 2) await sleep(20);
+  await sleep(1500);
+  for (let call = 0; call < process.env.CALLS.length; call++) await fetch(bank, { signal: AbortSignal.timeout(600_000) });
+  book();
+}
+
+function onTimer(transaction, { name }, env, context) {
+  if (name === "look") return markAllInAPause(transaction);
+  context.waitUntil(fetch(env.BANK, { method: "POST" }).then(book));
+  if (name === "failing") throw new Error("it fails");
+  return undefined;
+}
+
 async function bookOnceOpen() {
   while (!isOpen()) await new Promise((resolve) => setTimeout(resolve, 20));
   book();
@@ -30,7 +48,9 @@ export default {
     if (request.url.endsWith("/mark-all")) return markAll();
     if (request.url.endsWith("/book")) book();
     if (request.url.endsWith("/later")) context.waitUntil(bookOnceOpen());
+    if (request.url.endsWith("/unmarked")) unmarked(env.BANK);
+    if (request.url.includes("/timer/")) transact((tx) => tx.setTimer(request.url.split("/").pop(), 0));
     return new Response(isOpen());
   },
-  timer: process.env.ASYNC ? async () => {} : markAllInAPause,
+  timer: process.env.ASYNC ? async () => {} : onTimer,
 };

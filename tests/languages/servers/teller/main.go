@@ -90,8 +90,19 @@ func route(reply http.ResponseWriter, request *http.Request) {
 			charge()
 			book(nothing)
 		}
-	case "/sleep-and-book":
-		go func() { time.Sleep(10 * time.Second); book(nothing) }()
+	case "/book-after-a-while":
+		time.AfterFunc(10*time.Second, func() { book(nothing) })
+	case "/unmarked":
+		go func() {
+			for len(booked()) < 2 {
+				time.Sleep(20 * time.Millisecond)
+			}
+			time.Sleep(1500 * time.Millisecond)
+			for range os.Getenv("CALLS") {
+				http.Get(os.Getenv("BANK"))
+			}
+			book(nothing)
+		}()
 	case "/remember":
 		table = append(table, nil)
 		fmt.Fprint(reply, len(table))
@@ -130,6 +141,12 @@ func route(reply http.ResponseWriter, request *http.Request) {
 func main() {
 	if os.Getenv("SAVES") != "" {
 		tercet.OnUpgrade(nothing)
+	}
+	if os.Getenv("TICKS") != "" {
+		go func() {
+			for range time.Tick(50 * time.Millisecond) {
+			}
+		}()
 	}
 	listener, _ := tercet.Listen()
 	log.Fatal(http.Serve(listener, http.HandlerFunc(route)))

@@ -93,6 +93,84 @@ TEST(WorkAfterAReply, WithASlowCallHasAnUpgradeUndoneThoughThereIsNoStore) {
   }
 }
 
+TEST(WorkAfterAReply, HasItsFourLinksHoweverManyCallsItsRequestMade) {
+  Jobber shop(Jobber::spec());
+  shop.send({"/ask", "8"});
+  shop.run_for(10ms);
+  shop.order_upgrade(Jobber::spec(), shop.now());
+  shop.answer_for(2s);
+  EXPECT_THAT(shop.log(), HasSubstr("booked\n[tercet: upgrade 1 has taken over"));
+}
+
+TEST(WorkAfterAReply, ThatSleepsIsAwaitedAndGivenUpOnlyOnTheTenantsWord) {
+  Jobber shop(Jobber::spec());
+  shop.set_terms({});
+  shop.ask({"/nap", "8"});
+  EXPECT_THAT(shop.upgrade(Jobber::spec()), HasSubstr("has yet to end"));
+  shop.restore();
+  EXPECT_EQ(shop.upgrade(Jobber::spec()), "");
+  EXPECT_THAT(shop.log(), HasSubstr("booked"));
+  shop.ask({"/nap", "1000"});
+  shop.set_terms({.discards_memory = true});
+  EXPECT_EQ(shop.upgrade(Jobber::spec()), "");
+}
+
+TEST(DrainingProgram, DoesNotTakeTheCallsOfAForcedSuccessorsStartWithIt) {
+  Jobber shop(Jobber::spec({}, true));
+  shop.ask({"/chain", "1"});
+  EXPECT_EQ(shop.upgrade(Jobber::spec({}, true)), "");
+  EXPECT_EQ(shop.upgrade(Jobber::spec({"GREETS=1"}, true), /*force=*/true), "");
+  EXPECT_EQ(shop.calls(), 2);
+}
+
+TEST(FinishingProgram, KeepsASecretThatItsSuccessorLacks) {
+  GuestSpec spec = Jobber::spec({}, true);
+  spec.secrets.value.push_back({GuestSecret::Kind::kForProgram, "token", "old"});
+  Jobber shop(spec);
+  shop.ask({"/chain", "3"});
+  shop.order_upgrade(Jobber::spec({}, true), shop.now());
+  shop.answer_for(1s);
+  EXPECT_THAT(shop.log(), HasSubstr("booked\n[tercet: upgrade 1 has taken over"));
+}
+
+GuestSpec with_small_store() {
+  GuestSpec spec = Jobber::spec();
+  spec.data_mib = 2;
+  return spec;
+}
+
+TEST(LastRoom, LetsACallLeaveThatSaysItNeedsNone) {
+  Jobber shop(with_small_store());
+  shop.ask({"/fill"});
+  shop.ask({"/charge"});
+  EXPECT_EQ(shop.calls(), 0);
+  shop.ask({"/send"});
+  EXPECT_EQ(shop.calls(), 1);
+}
+
+TEST(LastRoom, HoldsBackTheResultsOfAnOldProgramToo) {
+  constexpr uint64_t kCharges = 40;
+  GuestSpec spec = with_small_store();
+  spec.calls.value.overlap = true;
+  Jobber shop(spec);
+  shop.ask({"/charge"});
+  shop.ask({"/chain", "99"});
+  shop.answer_for(11s);
+  for (int count = 0; count < 68; ++count) shop.ask({"/record"});
+  for (uint64_t count = 0; count < kCharges; ++count) shop.ask({"/charge"});
+  ASSERT_EQ(shop.calls(), 100 + kCharges);
+  EXPECT_EQ(shop.upgrade(spec), "");
+  shop.answer_for(1s);
+  shop.restore();
+  EXPECT_FALSE(shop.replica().is_settled());
+  spec.data_mib = 8;
+  shop.set_terms({.keeps_running = true});
+  EXPECT_EQ(shop.upgrade(spec), "");
+  shop.run_for(1s);
+  EXPECT_TRUE(shop.replica().is_settled());
+  EXPECT_THAT(shop.log(), Not(HasSubstr("no room")));
+}
+
 TEST(FinishingProgram, TakesNoTimerUntilItsUpgradeIsRefused) {
   Jobber shop(Jobber::spec({"RUNTIME=1", "LOOKS=1"}));
   shop.ask({"/timer", "2"});
@@ -111,7 +189,7 @@ TEST(DrainingProgram, LeavesEveryTimerToTheNewOne) {
   EXPECT_THAT(shop.log(), Not(HasSubstr("fired")));
 }
 
-TEST(LedgerInMemory, IsNotDiscardedForAStoreThatHasOnlyWebhooksAndTimers) {
+TEST(LedgerInMemory, IsNotDiscardedWhateverTheStoreHolds) {
   GuestSpec spec = Jobber::spec();
   spec.restart_on_crash = false;
   Jobber shop(spec);
@@ -120,7 +198,8 @@ TEST(LedgerInMemory, IsNotDiscardedForAStoreThatHasOnlyWebhooksAndTimers) {
   shop.ask({"/timer", "1000"});
   EXPECT_THAT(shop.upgrade(spec), HasSubstr("--discard-memory"));
   shop.ask({"/put"});
-  EXPECT_EQ(shop.upgrade(spec), "");
+  EXPECT_THAT(shop.upgrade(spec), HasSubstr("--discard-memory"));
+  EXPECT_EQ(shop.upgrade(Jobber::spec()), "");
 }
 
 TEST(FullMemory, RestartsAProgramOnlyOnceItsChargesAreBooked) {

@@ -2,9 +2,13 @@
 //
 //   /chain N  makes N calls, one after another    /timer N  logs "fired" in N seconds
 //   /hook     sends a webhook                     /keep N   takes N MiB for good, or crashes
-//   /put      stores a key
+//   /put      stores a key                        /nap N    logs "booked" after N idle seconds
+//   /fill     fills the store                     /send     calls, though the store be full
+//   /record   adds 20 kB to it                    /ask N    replies after a chain, and makes 3 more
+//   /charge   calls and adds that, or logs "no room"
 //
 // With RUNTIME it says that it has nothing to save, and with SAVES it asks to stop, as the SDKs do.
+// With GREETS it calls as it starts.
 // With LOOKS it looks for a timer each millisecond, and with DEAF never.
 #include <time.h>
 
@@ -12,12 +16,31 @@
 
 static long links_left[1 << 16];
 static void* volatile kept;
+static int64_t nap = TERCET_FOREVER;
+static bool is_charge[1 << 16];
+static uint64_t asker;
+
+static int64_t call_bank(const char* headers) {
+  return tercet_call(TERCET_TEXT("POST"), TERCET_TEXT("http://bank/"), tercet_string(headers),
+                     TERCET_TEXT(""), 60000000000);
+}
+
+static bool add_record(void) {
+  static const char kRecord[20000];
+  const int64_t key = tercet_now();
+  tercet_put(tercet_text_of((const char*)&key, sizeof key),
+             tercet_text_of(kRecord, sizeof kRecord));
+  return tercet_commit() == 0;
+}
 
 static void go_on(long links) {
-  const tercet_text none = TERCET_TEXT("");
+  if (links == 0 && asker) {
+    tercet_reply(asker, 200, TERCET_TEXT(""), TERCET_TEXT(""));
+    asker = 0;
+    links = 3;
+  }
   if (links == 0) return (void)dprintf(1, "booked\n");
-  const int64_t call =
-      tercet_call(TERCET_TEXT("POST"), TERCET_TEXT("http://bank/"), none, none, 60000000000);
+  const int64_t call = call_bank("");
   if (call < 0) abort();
   links_left[call] = links;
 }
@@ -30,6 +53,17 @@ static void run_timer(void) {
 static void serve(const tercet_event* request) {
   const long number = strtol(request->body.data, NULL, 10);
   if (tercet_equals(request->target, "/chain")) go_on(number);
+  if (tercet_equals(request->target, "/ask")) {
+    asker = request->id;
+    return go_on(number);
+  }
+  if (tercet_equals(request->target, "/nap")) nap = number * 1000000000LL;
+  if (tercet_equals(request->target, "/send")) call_bank("Tercet-Needs-No-Room: true\r\n");
+  if (tercet_equals(request->target, "/charge")) {
+    const int64_t call = call_bank("");
+    if (call > 0) is_charge[call] = true;
+  }
+  while (tercet_equals(request->target, "/fill") && add_record()) continue;
   if (tercet_equals(request->target, "/keep")) {
     kept = malloc(number << 20);
     if (!kept) abort();
@@ -42,15 +76,25 @@ static void serve(const tercet_event* request) {
   tercet_reply(request->id, tercet_commit() == 0 ? 200 : 507, TERCET_TEXT(""), TERCET_TEXT(""));
 }
 
+static void take_result(int64_t call) {
+  if (is_charge[call] && !add_record()) dprintf(1, "no room\n");
+  if (links_left[call]) go_on(links_left[call] - 1);
+}
+
 int main(void) {
+  if (getenv("GREETS")) go_on(1);
   if (getenv("RUNTIME")) tercet_nothing_to_save();
   if (getenv("SAVES")) tercet_ask_to_stop();
   if (!getenv("DEAF")) tercet_watch_timers();
   for (tercet_event event;;) {
-    if (!tercet_next(&event, getenv("LOOKS") ? 1000000 : TERCET_FOREVER)) event.kind = TERCET_TIMER;
+    if (!tercet_next(&event, getenv("LOOKS") ? 1000000 : nap)) {
+      event.kind = TERCET_TIMER;
+      if (nap != TERCET_FOREVER) go_on(0);
+      nap = TERCET_FOREVER;
+    }
     if (event.kind == TERCET_SAVE) return 0;
     if (event.kind == TERCET_TIMER) run_timer();
     if (event.kind == TERCET_REQUEST) serve(&event);
-    if (event.kind == TERCET_CALL_RESULT && links_left[event.id]) go_on(links_left[event.id] - 1);
+    if (event.kind == TERCET_CALL_RESULT) take_result((int64_t)event.id);
   }
 }
