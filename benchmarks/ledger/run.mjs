@@ -196,7 +196,7 @@ async function run() {
   const victim = (await guest()).replicas[0].host;
   process.kill(pidOf(victim), "SIGKILL");
   await step("a host is killed, until there are four replicas", () => awaitFourReplicas(victim), load);
-  await step("an upgrade", () => tercet("upgrade", "books", wasm, "--env=RELEASE=2").then(() => sleep(2000)), load);
+  await step("an upgrade", () => tercet("upgrade", "books", wasm, "--env=RELEASE=2", "--discard-memory").then(() => sleep(2000)), load);
   await step("rot is mended", async () => rotAndAwaitMend((await guest()).replicas[0].host), load);
   for (const node of nodes().filter((each) => each !== victim)) process.kill(pidOf(node), "SIGKILL");
   await sleep(500);

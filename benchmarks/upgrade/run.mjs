@@ -68,7 +68,7 @@ process.env.TERCET_CLUSTER = `${folder}/cluster.json`;
 await tercet("up", "--dir", folder, "--detach", "--port=0", "--hosts=4", "--gateways=1");
 try {
   const { url } = JSON.parse(await tercet("deploy", "shop", module, "--json", "--allow-call", origin, "--env=VERSION=1",
-    `--env=HOOKS=${origin}/hook`, ...options.listen ? ["--listen"] : []));
+    `--env=HOOKS=${origin}/hook`, "--restart-on-crash", ...options.listen ? ["--listen"] : []));
   const [payments] = await Promise.all([
     offer(new URL(`${url}/charge`), 6 * rate, () => `${origin}/charge`),
     sleep(3000).then(() => tercet("upgrade", "shop", "--env=VERSION=2", options["no-overlap"] ? "--no-overlap" : "--overlap")),

@@ -73,7 +73,7 @@ func dispatch(next event) {
 		close(saveBegan)
 		isSaving.Store(true)
 		// This goroutine must go on, for a job that is stopping may await a result.
-		go stopAndSave(stop, save, checkAllIsBooked)
+		go stopAndSave(stop, save)
 	}
 	// The last program may have left a call open.
 	if result != nil {
@@ -82,8 +82,11 @@ func dispatch(next event) {
 	}
 }
 
-func stopAndSave(steps ...func() error) {
-	for _, step := range steps {
+func stopAndSave(stop, save func() error) {
+	if stop == nil {
+		saver = ownNumber()
+	}
+	for _, step := range []func() error{stop, save, checkAllIsBooked} {
 		if step == nil {
 			continue
 		}

@@ -70,7 +70,7 @@ func (transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	if method != http.MethodGet && method != http.MethodHead && !isSaving.Load() {
+	if method != http.MethodGet && method != http.MethodHead && (!isSaving.Load() || isJobAmidSave()) {
 		unbooked.Store(result, limit)
 		defer unbooked.Delete(result)
 	}

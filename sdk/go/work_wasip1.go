@@ -29,8 +29,7 @@ func init() {
 			return
 		}
 		go func() {
-			var head [64]byte
-			lastOwnJob = numberOf(head[:runtime.Stack(head[:], false)])
+			lastOwnJob = ownNumber()
 			hostReportWork(askMe)
 		}()
 	})
@@ -43,8 +42,18 @@ func numberOf(stack []byte) uint64 {
 	return number
 }
 
+func ownNumber() uint64 {
+	var head [64]byte
+	return numberOf(head[:runtime.Stack(head[:], false)])
+}
+
+// The goroutine that saves, in a program whose jobs nothing has stopped.
+var saver uint64
+
+func isJobAmidSave() bool { return ownNumber() < saver }
+
 func allStacks() [][]byte {
-	for size := 1024 * runtime.NumGoroutine(); ; size *= 2 {
+	for size := 2048 * runtime.NumGoroutine(); ; size *= 2 {
 		dump := make([]byte, size)
 		if used := runtime.Stack(dump, true); used < size {
 			return bytes.Split(dump[:used], []byte("\n\n"))

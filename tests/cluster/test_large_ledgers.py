@@ -83,7 +83,7 @@ class Changes(LargeLedgerTest):
         payments = self.ask(f"/fill/{PAYMENTS}")
         self.assertEqual(payments, int(full.body) + PAYMENTS)
         self.assertEqual(cluster.insist("books", "POST", f"/spoil/{payments}").status, 500)
-        cluster.run("upgrade", "books", wasm("annalist"), "--env=RELEASE=2")
+        cluster.run("upgrade", "books", wasm("annalist"), "--env=RELEASE=2", "--discard-memory")
         self.assertRefused(cluster.run("upgrade", "books", "--data-mib", "2048", check=False), "cannot be lowered")
         self.check_ledger(payments)
 

@@ -33,7 +33,7 @@ class Manifest(ClusterTest):
         self.assertEqual([self.ask(f"/env/{name}").body for name in ("MODE", "LIMIT", "NOTE")],
                          [b"test", b"5", b"a\nb"])
         self.ask("/stored")
-        self.write("protect = false", "mips = 300", 'env.MODE = "live"')
+        self.write("protect = false", "mips = 300", "restart-on-crash = true", 'env.MODE = "live"')
         self.assertIn("line 3: protect stays", self.command("upgrade").stderr)
         self.assertEqual(self.ask("/env/MODE").body, b"live")
         self.assertEqual(self.cluster.report("usage", "shop")["mips"], 300)

@@ -18,7 +18,7 @@ class Rust(ClusterTest):
         self.issuer = self.enterContext(Outside(is_held=self.note))
         self.pool = self.enterContext(concurrent.futures.ThreadPoolExecutor(20))
         self.url = self.cluster.report(
-            "deploy", "shop", BUILD / "languages" / f"{self.GUEST}.wasm", *self.FLAGS,
+            "deploy", "shop", BUILD / "languages" / f"{self.GUEST}.wasm", *self.FLAGS, "--restart-on-crash",
             f"--env=ISSUER_URL={self.issuer.origin}/ask?x=1", "--allow-call", self.issuer.origin)["url"]
         self.addCleanup(self.cluster.run, "stop", "shop", "--yes")
 

@@ -43,8 +43,8 @@ class Ledgers(ClusterTest):
         for name in ("ledger", "model"):
             cluster.run("stop", name, "--yes")
 
-        self.load = Load(cluster, ["h1,h2,h3"], "--env=ACCOUNTS=50", *flags, module=module, rate=150,
-                         bench_flags=["--bodies=500"])
+        self.load = Load(cluster, ["h1,h2,h3"], "--env=ACCOUNTS=50", "--restart-on-crash", *flags, module=module,
+                         rate=150, bench_flags=["--bodies=500"])
         self.addCleanup(self.load.close)
         self.load.await_replies()
         cluster.kill("h1")
@@ -77,7 +77,7 @@ class Ledgers(ClusterTest):
         self.check("ledger-rust")
 
     def test_sqlite(self):
-        self.check("ledger-sqlite", "--restart-on-crash")
+        self.check("ledger-sqlite")
 
     def test_hono(self):
         self.check("ledger-hono")

@@ -21,7 +21,7 @@ class OpenStore(ClusterTest):
         demand(booked == 10, f"10 cards were charged, and {booked} booked")
 
     @open_bug
-    def test_a_full_store_can_send_the_records_that_it_would_then_delete(self):
+    def test_a_full_store_can_send_the_records_that_it_would_then_delete_though_no_call_says_so(self):
         partner = self.enterContext(Outside(is_held=lambda *_: False))
         cluster = self.start(hosts=3)
         cluster.run("deploy", "shop", BUILD / "languages/javascript.wasm", "--data-mib=2", "--allow-call", partner.origin)

@@ -69,7 +69,7 @@ class Tellers(TellerScene):
         self.assertIn(b"No payment is lost", report.result().body)
 
     def test_an_upgrade_does_not_drop_the_result_of_a_charge_that_follows_a_reply(self):
-        self.serve("teller-go")
+        self.serve("teller-go", "--restart-on-crash")
         self.ask("/book")
         self.ask("/settle")
         wait_until("the bank is asked", lambda: self.charges)
@@ -83,12 +83,12 @@ class Tellers(TellerScene):
         self.ask("/book")
         self.ask("/settle")
         wait_until("the bank is asked", lambda: self.charges)
-        self.assertRefused(self.upgrade("--time-limit=1s", check=False), "as it saved")
+        self.assertRefused(self.upgrade("--time-limit=1s", "--discard-memory", check=False), "as it saved")
         self.bank.answering.set()
         wait_until("it is booked", lambda: self.ask("/booked").body == b"++")
 
     def test_an_upgrade_waits_for_a_go_call_that_waits_for_a_transaction(self):
-        self.serve("teller-go")
+        self.serve("teller-go", "--restart-on-crash")
         self.ask("/settle-beside")
         wait_until("the bank is asked", lambda: self.charges)
         upgrade = self.pool.submit(self.upgrade, "--time-limit=60s")
@@ -98,7 +98,7 @@ class Tellers(TellerScene):
         self.assertEqual(self.ask("/booked").body, b"++")
 
     def test_an_upgrade_waits_for_a_promise_of_wait_until(self):
-        self.serve("teller")
+        self.serve("teller", "--restart-on-crash")
         self.ask("/later")
         self.assertRefused(self.upgrade("--time-limit=1s", "--discard-memory", check=False), "did not finish")
         self.ask("/book")
@@ -122,12 +122,14 @@ class Tellers(TellerScene):
 
     def test_a_manifest_that_lacks_overlap_turns_it_off(self):
         self.serve("teller-go", "--overlap", "--restart-on-crash")
-        self.pool.submit(self.ask, "/charge-once")
+        charge = self.pool.submit(self.ask, "/charge-once")
         wait_until("the bank is asked", lambda: self.charges)
         manifest = self.cluster.folder / "tercet.toml"
         manifest.write_text("restart-on-crash = true")
         self.assertRefused(self.upgrade("--manifest", manifest, "--time-limit=1s", check=False), "did not finish")
         self.upgrade("--manifest", manifest, "--overlap")
+        self.bank.answering.set()
+        self.assertEqual(charge.result().status, 200)
 
     def test_one_key_in_the_store_is_no_word_that_memory_may_go(self):
         self.serve("teller-go")
@@ -172,6 +174,17 @@ class Tellers(TellerScene):
 
     def test_unmarked_work_in_javascript_outlives_the_requests_of_an_overlap(self):
         self.overlap_amid_unmarked_work("teller")
+
+    def call_amid_a_save(self, guest):
+        self.serve(guest, "--env=TICKS=1", "--env=SAVES_SLOWLY=1")
+        self.assertRefused(self.upgrade(check=False), "as it saved")
+        self.assertEqual(self.charges, [])
+
+    def test_a_go_job_that_charges_amid_a_save_undoes_the_upgrade(self):
+        self.call_amid_a_save("teller-go")
+
+    def test_a_javascript_job_that_charges_amid_a_save_undoes_the_upgrade(self):
+        self.call_amid_a_save("teller")
 
     def test_the_task_of_a_javascript_timer_calls_only_if_that_commits(self):
         self.serve("teller")

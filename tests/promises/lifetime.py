@@ -51,7 +51,7 @@ def _upgrade(faults, name, is_faulty=False):
     with faults.claim("upgrades", [name]) as window:
         window.update(edition=edition, is_faulty=is_faulty, said="unknown", stands=None)
         done = faults.cluster.tercet("upgrade", name, module, "--env", f"EDITION={edition}",
-                                     *["--env", "FAULTY=1"] * is_faulty)
+                                     "--discard-memory", *["--env", "FAULTY=1"] * is_faulty)
         window.update(returned=monotonic(), error=done.stderr)
         if done.returncode == 0 or "was not upgraded" in done.stderr:
             window["said"] = "undone" if done.returncode else "done"

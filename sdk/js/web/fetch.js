@@ -6,7 +6,7 @@ import { internal, native, refusal, unnoted } from "./native.js";
 import { STATUS_TEXTS } from "./status_texts.js";
 import { checkNoTransaction, timerInHand } from "./store.js";
 import { URL } from "./url.js";
-import { beginWait, endWait, enterTask } from "./work.js";
+import { beginWait, endWait, enterTask, refuseUpgradeIfJobCalls } from "./work.js";
 
 // The longest that Tercet allows.
 const TIMEOUT_MS = 60_000;
@@ -28,6 +28,7 @@ function call({ method, url, lines, content }, signal, due) {
     const timeout = Math.min(Math.ceil(due - native.now()), TIMEOUT_MS);
     if (timeout <= 0) timeOutIfDue(signal);
     if (signal?.aborted && (timeout <= 0 || !hasTimedOut(signal))) throw signal.reason;
+    refuseUpgradeIfJobCalls(method);
     const id = native.call(method, url, native.withoutReservedHeaders(lines), content, timeout);
     if (id < 0) throw refusal("call", id);
     const abort = () => hasTimedOut(signal) || reject(signal.reason);

@@ -8,7 +8,7 @@ import { BAD_HEADERS, internal, native, refusal, unnoted } from "./native.js";
 import { refuseAsync, runDueTimer } from "./store.js";
 import { onTimer, setTimeout } from "./timers.js";
 import { URL } from "./url.js";
-import { enterTask } from "./work.js";
+import { enterTask, saving } from "./work.js";
 
 const ownOrigin = `http://${native.guestName}`;
 
@@ -82,6 +82,8 @@ function onRequest(id, method, target, headers, body) {
 }
 
 async function onSave() {
+  saving.hasBegun = true;
+  enterTask(true);
   try {
     await handler.save?.(env);
     native.saved();
@@ -121,6 +123,7 @@ export function serve(program) {
   refuseAsync(program.timer);
   handler = program;
   if (program.timer) native.watchTimers();
+  saving.isWished = Boolean(program.save);
   if (!program.save) native.nothingToSave();
   started.resolve();
 }

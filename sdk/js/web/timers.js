@@ -2,7 +2,7 @@
 // so they wait in a list. A binary heap has the first of each list, earliest first.
 import { reportError } from "./console.js";
 import { native } from "./native.js";
-import { beginWait, endWait, enterTask } from "./work.js";
+import { beginWait, endWait, enterTask, saving } from "./work.js";
 
 const heap = [];
 const byId = new Map();
@@ -50,7 +50,7 @@ function dequeue(timer) {
 function add(callback, delay, parameters, repeats, isAwaited = true) {
   if (typeof callback !== "function") throw new TypeError("A timer needs a function");
   delay = delay >= 1 && delay <= 0x7fffffff ? delay | 0 : 1;
-  const isWork = beginWait(isAwaited);
+  const isWork = !(repeats && saving.isWished) && beginWait(isAwaited);
   const timer = { id: ++lastId, due: 0, at: 0, previous: undefined, next: undefined, callback, parameters, delay, repeats, isWork, isAwaited };
   byId.set(timer.id, timer);
   enqueue(timer);

@@ -1,9 +1,20 @@
 // Counts the timeouts and calls that stem from a request or a stored timer, so that an upgrade waits for them.
 // Those that stem from the program's top level are its own jobs, which need never end.
+import { reportError } from "./console.js";
 import { native } from "./native.js";
 
 let isInWork = false;
 let pending = 0;
+
+// A program with a `save` hears of an upgrade, and so looks after its intervals itself.
+export const saving = { isWished: false, hasBegun: false };
+
+// Its result would come to the new program, which would drop it.
+export function refuseUpgradeIfJobCalls(method) {
+  if (!saving.hasBegun || isInWork || method === "GET" || method === "HEAD") return;
+  reportError(new Error("A job made a call while the program saved. Have save() end the jobs first"));
+  native.exit(1);
+}
 
 // Before the code that an event runs. It holds for the promises that this settles too.
 export function enterTask(isWork) {

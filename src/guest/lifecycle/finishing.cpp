@@ -49,22 +49,22 @@ bool has_finished(const Finishing& finishing) {
 
 VirtualTime Finishing::end() const {
   const Supervisor::Order& order = order_of(*this);
-  const bool gives_up_work = order.terms().discards_memory && unmarked_work(*this).may_exist();
-  const bool goes_on =
-      !has_open_requests && (awaits_calls || gives_up_work) && !order.is_of_format3();
-  return order.until + (goes_on ? kTimeToComeToRest : 0s);
+  const bool may_rest = !has_open_requests && (awaits_calls || unmarked_work(*this).may_exist()) &&
+                        !order.is_of_format3();
+  return order.until + (may_rest ? kTimeToComeToRest : 0s);
 }
 
 VirtualTime Finishing::next_step(VirtualTime next) const {
   const Supervisor::Order& order = order_of(*this);
   const VirtualTime now = supervisor.process().now();
   const VirtualTime limit = now < order.until ? order.until : end();
-  const bool is_due = has_finished(*this) || must_ask_about_work();
+  const bool is_due = is_over() || must_ask_about_work();
   return std::max({now, order.from, is_due ? now : std::min(next, limit)});
 }
 
 bool Finishing::is_over() const {
-  return has_finished(*this) || supervisor.process().now() >= end();
+  return has_finished(*this) || supervisor.process().now() >= end() ||
+         (is_late(*this) && has_finished_known_work(*this) && !must_ask_about_work());
 }
 
 bool Finishing::must_ask_about_work() const {

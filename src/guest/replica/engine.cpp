@@ -334,7 +334,7 @@ bool Engine::takes_up_kept() const {
 
 bool Engine::can_take_result(uint64_t call, size_t size) const {
   return !format_rules::upgrades_without_guessing(format_) || is_halted() ||
-         call <= plain_.orphaned_calls || process().can_take_result(call, size) ||
+         call <= plain_.orphaned_calls || supervisor_.can_take_result(call, size) ||
          plain_.agenda.value.outbox.has_call(call);
 }
 
@@ -598,6 +598,10 @@ bool Engine::step_while_busy(VirtualTime time, VirtualTime horizon, uint64_t lim
       conclude_finishing(time);
       return true;
     }
+    if (finishing().must_ask_about_work()) {
+      supervisor_.ask_about_work();
+      return true;
+    }
   }
   if (auto& old = supervisor_.draining()) {
     const bool is_over = end_of_draining() <= time;
@@ -679,7 +683,7 @@ VirtualTime Engine::next_turn_of_old_program() const {
 
 void Engine::on_drained(uint64_t last_request) {
   plain_.last_left_request = {requests().has_any_through(last_request) ? last_request : 0};
-  plain_.calls_before_upgrade = plain_.calls.last_number();
+  if (!is_trial()) plain_.calls_before_upgrade = plain_.calls.last_number();
 }
 
 // A job that is told to stop may have a call open, and must book its result first.
@@ -933,7 +937,7 @@ std::optional<uint64_t> Engine::call(const Call& call) {
   plain_.brake.value.on_call(number);
   if (supervisor_.is_finishing() && format_rules::upgrades_without_guessing(format_) &&
       !awaits_calls() && plain_.links_awaited.value < CallChains::kMostLinks) {
-    ++plain_.links_awaited.value;
+    if (requests().size() == 0 && !process().marks().has_work) ++plain_.links_awaited.value;
     plain_.calls_before_upgrade = number;
   }
   supervisor_.note_result(number);

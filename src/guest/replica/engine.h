@@ -101,6 +101,9 @@ class Engine final : private Supervisor::Effects {
   VirtualTime held_until() const override { return plain_.held_clock.value.held_until(); }
   bool has_unbooked_call() const override;
   size_t open_requests() const override { return requests().size(); }
+  bool has_request_through(uint64_t last) const override {
+    return requests().has_any_through(last);
+  }
   bool is_ready_to_draw(size_t bytes) override;
   bool is_ready_for_large_body(size_t bytes) override;
   guest::Draw draw() override;

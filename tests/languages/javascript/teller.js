@@ -5,7 +5,8 @@ const book = () => transact((tx) => tx.put("booked", `${tx.get("booked") ?? ""}+
 const isOpen = () => transact((tx) => tx.get("booked"));
 
 const sleep = (span) => new Promise((resolve) => setTimeout(resolve, span));
-const tick = () => sleep(50).then(tick);
+let isSaving = false;
+const tick = () => sleep(50).then(() => isSaving && fetch(process.env.BANK, { method: "POST" })).then(tick);
 if (process.env.TICKS) tick();
 
 async function unmarked(bank) {
@@ -13,6 +14,11 @@ async function unmarked(bank) {
   await sleep(1500);
   for (let call = 0; call < process.env.CALLS.length; call++) await fetch(bank, { signal: AbortSignal.timeout(600_000) });
   book();
+}
+
+function saveSlowly() {
+  isSaving = true;
+  return sleep(1000);
 }
 
 function onTimer(transaction, { name }, env, context) {
@@ -52,5 +58,6 @@ export default {
     if (request.url.includes("/timer/")) transact((tx) => tx.setTimer(request.url.split("/").pop(), 0));
     return new Response(isOpen());
   },
+  save: process.env.SAVES_SLOWLY && saveSlowly,
   timer: process.env.ASYNC ? async () => {} : onTimer,
 };

@@ -142,9 +142,16 @@ func main() {
 	if os.Getenv("SAVES") != "" {
 		tercet.OnUpgrade(nothing)
 	}
+	isSaving := false
+	if os.Getenv("SAVES_SLOWLY") != "" {
+		tercet.OnUpgrade(func() error { isSaving = true; time.Sleep(time.Second); return nil })
+	}
 	if os.Getenv("TICKS") != "" {
 		go func() {
 			for range time.Tick(50 * time.Millisecond) {
+				if isSaving {
+					charge()
+				}
 			}
 		}()
 	}

@@ -149,14 +149,14 @@ TEST(LastRoom, LetsACallLeaveThatSaysItNeedsNone) {
 }
 
 TEST(LastRoom, HoldsBackTheResultsOfAnOldProgramToo) {
-  constexpr uint64_t kCharges = 40;
+  constexpr uint64_t kCharges = 60;
   GuestSpec spec = with_small_store();
   spec.calls.value.overlap = true;
   Jobber shop(spec);
   shop.ask({"/charge"});
   shop.ask({"/chain", "99"});
   shop.answer_for(11s);
-  for (int count = 0; count < 68; ++count) shop.ask({"/record"});
+  for (int count = 0; count < 48; ++count) shop.ask({"/record"});
   for (uint64_t count = 0; count < kCharges; ++count) shop.ask({"/charge"});
   ASSERT_EQ(shop.calls(), 100 + kCharges);
   EXPECT_EQ(shop.upgrade(spec), "");

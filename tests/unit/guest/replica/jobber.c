@@ -63,6 +63,7 @@ static void serve(const tercet_event* request) {
     const int64_t call = call_bank("");
     if (call > 0) is_charge[call] = true;
   }
+  if (tercet_equals(request->target, "/record")) add_record();
   while (tercet_equals(request->target, "/fill") && add_record()) continue;
   if (tercet_equals(request->target, "/keep")) {
     kept = malloc(number << 20);
