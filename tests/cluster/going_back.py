@@ -4,7 +4,21 @@ import json
 import shutil
 
 from harness import wait_until
+from links import Etcd
 from shops import ShopTest
+
+
+def etcd_for(cluster, node):
+    places = json.loads((cluster.folder / "layout.json").read_text())["places"]
+    port = next(place["port"] for place in places if place["role"] == "etcd")
+    return Etcd(port, cluster.folder / "credentials/nodes" / node)
+
+
+def damage_between_leaders(cluster, *keys):
+    cluster.kill("c1")
+    for key in keys:
+        assert etcd_for(cluster, "c1").write(key, "damaged")
+    cluster.up()
 
 
 class GoingBack(ShopTest):

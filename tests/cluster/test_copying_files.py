@@ -51,6 +51,23 @@ class CopyingFiles(ClusterTest):
         self.assertProblem(request("POST", tickets["bob"]["url"], b"x", token=tickets["bob"]["ticket"]), 400)
         self.assertEqual(request("GET", url + "/echo").headers["X-Count"], "1")
 
+    def test_a_ticket_allows_one_operation_on_one_path(self):
+        cluster = self.start(hosts=3)
+        cluster.deploy("shop", "mirror")
+        for name in ("rates", "cards"):
+            cluster.run("cp", self.local(name, 10), "shop:")
+        self.assertIn("write ./cards", cluster.run("history").stdout)
+        self.assertProblem(cluster.admin("c1", "GET", "/v1/guests/shop/file-ticket?raed=00"), 400)
+        given = cluster.admin("c1", "GET", f"/v1/guests/shop/file-ticket?read={b'rates'.hex()}").json
+        read, remove = 1, 3
+
+        def order(kind, path, ticket=given["ticket"]):
+            return request("POST", given["url"], bytes([kind, len(path)]) + path + b"\0\0\5\0", token=ticket).status
+
+        self.assertEqual([order(read, b"rates"), order(read, b"cards"), order(remove, b"rates")], [200, 403, 403])
+        for altered in (given["ticket"].replace("read", "remove"), given["ticket"].partition("~")[0]):
+            self.assertEqual(order(remove, b"rates", altered), 401)
+
     def test_a_long_copy_outlasts_a_host_and_its_gateway(self):
         cluster = self.start(hosts=4, gateways=2)
         cluster.deploy("shop", "mirror", "--gateway=g1")

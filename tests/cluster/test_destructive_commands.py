@@ -1,9 +1,10 @@
 """Nothing but an explicit stop deletes a guest: not silence, a forgotten host or a damaged record."""
-import json
+import concurrent.futures
+import signal
 import unittest
 
+from going_back import damage_between_leaders
 from harness import ClusterTest, wait_until
-from links import Etcd
 
 PAYMENT = '{"from":1,"to":2,"amount":1}'
 
@@ -37,18 +38,39 @@ class Forget(GuestWithAPayment):
         self.assertEqual(self.pay(), 2)
 
 
-class DamagedRecord(GuestWithAPayment):
-    def damage_between_leaders(self, *keys):
-        places = json.loads((self.cluster.folder / "layout.json").read_text())["places"]
-        port = next(place["port"] for place in places if place["role"] == "etcd")
-        self.cluster.kill("c1")
-        for key in keys:
-            self.assertTrue(Etcd(port, self.cluster.folder / "credentials/nodes/c1").write(key, "damaged"))
-        self.cluster.up()
+class Revoke(ClusterTest):
+    def test_the_archivers_that_are_given_up_are_no_quorum_unless_by_force(self):
+        cluster = self.start(hosts=3, archivers=3)
+        cluster.ended.update(("a1", "a2"))
+        wait_until("all answer", lambda: [each["state"] for each in cluster.status()["archivers"]] == 3 * ["up"])
+        cluster.run("revoke", "a1")
+        self.assertRefused(cluster.run("revoke", "a2", check=False), "only copy", "--force")
+        self.assertNotIn("by force", cluster.run("history").stdout)
+        cluster.run("revoke", "a2", "--force")
+        self.assertRegex(cluster.run("history").stdout, r"revoke +a2 +by force")
 
+    def test_two_revocations_at_once_leave_a_controller_that_is_up(self):
+        cluster = self.start(hosts=3, controllers=3)
+        leader = cluster.leader()
+        spare, dead = (node for node in cluster.ids("c") if node != leader)
+        cluster.kill(dead)
+        wait_until("it is missed", lambda: "down" in [each["state"] for each in cluster.status()["controllers"]])
+        cluster.ended.update(cluster.ids("c"))
+        cluster.send(signal.SIGSTOP, "e1")
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            orders = []
+            for node in (leader, spare):
+                orders.append(pool.submit(cluster.admin, leader, "PUT", f"/v1/revoked/{node}"))
+                concurrent.futures.wait(orders[-1:], timeout=0.1)  # Either may come first, but this order is the hard one.
+            cluster.send(signal.SIGCONT, "e1")
+        self.assertLessEqual(sum(not order.exception() and order.result().status == 204 for order in orders), 1)
+        wait_until("a controller leads", lambda: cluster.run("drain", "h1", "--undo", check=False).returncode == 0)
+
+
+class DamagedRecord(GuestWithAPayment):
     def test_the_guest_is_quarantined_until_it_is_rebuilt_by_name(self):
         cluster = self.cluster
-        self.damage_between_leaders("/tercet/state/routes/guests/shop")
+        damage_between_leaders(cluster, "/tercet/state/routes/guests/shop")
         self.assertEqual(cluster.guest("shop")["state"], "quarantined")
         self.assertIn("run `tercet rebuild shop`", cluster.run("status").stdout)
         for command in (["logs", "shop"], ["backup", "shop", cluster.folder / "copy"],
@@ -63,8 +85,8 @@ class DamagedRecord(GuestWithAPayment):
         cluster = self.cluster
         number = cluster.guest("shop")["id"]
         cluster.kill(*cluster.ids("h"))
-        self.damage_between_leaders("/tercet/state/routes/guests/shop",
-                                    *(f"/tercet/tenancies/h{n}/{number}" for n in (1, 2, 3)))
+        damage_between_leaders(cluster, "/tercet/state/routes/guests/shop",
+                               *(f"/tercet/tenancies/h{n}/{number}" for n in (1, 2, 3)))
         cluster.run("rebuild", "--hosts=3", "--wait=0s")
         self.assertEqual(self.pay(), 2)
 

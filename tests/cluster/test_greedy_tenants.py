@@ -145,3 +145,20 @@ class Asking(Greed):
             self.assertProblem(request("POST", self.url + "/v1/guests", bytes(49 * MIB),
                                        token=self.token), 400)
         self.assertGreater(time.monotonic() - began, 1.49)
+
+
+class Holding(ClusterTest):
+    def test_changes_of_a_hold_are_rationed_for_each_tenant(self):
+        cluster = self.start(hosts=5)
+        for tenant in ("ann", "bob"):
+            cluster.run("token", tenant, "--out", cluster.folder / tenant)
+            cluster.deploy(tenant, "payments", "--tenant", tenant)
+
+        def change(tenant, method, topic):
+            token = json.loads((cluster.folder / tenant).read_text())["token"]
+            return request(method, f"{cluster.nodes['c1']['admin_url']}/v1/guests/{tenant}/{topic}", token=token).status
+
+        began = time.monotonic()
+        statuses = [change("ann", *verb) for verb in 20 * [("PUT", "drain"), ("DELETE", "review")]]
+        self.assertLessEqual(statuses.count(204), 8 + 2 * (time.monotonic() - began))
+        self.assertEqual((statuses[0], change("bob", "PUT", "drain")), (204, 204))

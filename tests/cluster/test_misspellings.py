@@ -6,6 +6,11 @@ from harness import ClusterTest, wait_until, wasm
 from shops import ShopTest
 
 VERBS = (pathlib.Path(__file__).parents[2] / "src/cluster/api/verbs.h").read_text()
+CHANGING_VERBS = re.findall(r'"(POST|PUT|DELETE)",\s+"([^"]+)"', VERBS)
+# A module, a file, a held call or a disaster must come first.
+NEED_A_SCENE = {("POST", "/v1/guests"), ("PUT", "/v1/uploads/*"), ("POST", "/v1/uploads/*/restore"),
+                ("POST", "/v1/guests/*/calls"), ("POST", "/v1/archive/site"), ("POST", "/v1/guests/*/recover"),
+                ("DELETE", "/v1/kept/*"), ("POST", "/v1/rebuild")}
 
 
 class Misspellings(ClusterTest):
@@ -13,9 +18,8 @@ class Misspellings(ClusterTest):
         cluster = self.start(hosts=3)
         cluster.deploy("shop")
         history = cluster.run("history").stdout
-        verbs = re.findall(r'"(POST|PUT|DELETE)",\s+"([^"]+)"', VERBS)
-        self.assertGreater(len(verbs), 30)
-        for method, pattern in verbs:
+        self.assertGreater(len(CHANGING_VERBS), 30)
+        for method, pattern in CHANGING_VERBS:
             path = pattern.replace("*", "shop")
             replies = [cluster.admin("c1", method, path + "?caller-token=1")]
             if "/uploads/" not in path:  # A piece is bytes, and a restore needs those first.
@@ -23,6 +27,76 @@ class Misspellings(ClusterTest):
             for reply in replies:
                 self.assertEqual((reply.status, b"caller-token" in reply.body), (400, True), f"{method} {path}")
         self.assertEqual(cluster.run("history").stdout, history)
+
+    def test_a_member_that_is_given_twice_is_refused(self):
+        cluster = self.start(hosts=3)
+        cluster.deploy("shop")
+        for method, path, body in (("PUT", "caller-token", '{"token": "a", "overlap": false, "token": "b"}'),
+                                   ("POST", "upgrade", '{"partners": {"overlap": false, "overlap": true}}')):
+            reply = cluster.admin("c1", method, f"/v1/guests/shop/{path}", body)
+            self.assertEqual((reply.status, b"given twice" in reply.body), (400, True), path)
+
+    def test_the_routes_of_gateways_and_hosts_refuse_an_unknown_member(self):
+        cluster = self.start(hosts=3, gateways=1)
+        cluster.deploy("shop")
+        hosted = f"/v1/hosted/{cluster.guest('shop')['id']}"
+        for node, topic in (("g1", "calls"), ("g1", "snapshot"), ("g1", "backed-up"), ("h1", "export")):
+            reply = cluster.admin(node, "POST", f"{hosted}/{topic}", {"revison": 1})
+            self.assertEqual((reply.status, b"revison" in reply.body), (400, True), topic)
+
+    def test_only_a_secret_that_is_there_can_be_unset(self):
+        cluster = self.start(hosts=6)
+        cluster.deploy("shop", "payments", f"--secret=bank={cluster.file}")
+        cluster.run("backup", "shop", backup := cluster.folder / "backup")
+        for words in (("upgrade", "shop"), ("restore", "copy", backup)):
+            for flag in ("--unset-secret=bnak", "--unset-client-cert=https://bank.invalid"):
+                self.assertRefused(cluster.run(*words, flag, check=False), flag.partition("=")[0], "does not have")
+        for _ in ("the order", "its repeat"):
+            order = {"id": "once", "partners": {"unset_secrets": ["bank"]}}
+            self.assertEqual(cluster.admin("c1", "POST", "/v1/guests/shop/upgrade", order).json["secrets"], [])
+
+    def test_every_verb_that_changes_or_copies_out_anything_is_in_the_history(self):
+        cluster = self.start(hosts=7, gateways=2)
+        cluster.deploy("shop", "payments", "--on=h1,h2,h3")
+        cluster.deploy("till", "payments", "--on=h1,h4,h5")
+        cluster.kill("h6", "h7")
+        wait_until("they are missed", lambda: [host["state"] for host in cluster.status()["hosts"]].count("down") == 2)
+        token = {"token": "example"}
+        uses = [("POST", "/v1/guests/*/upgrade", "shop", {"rate_limit": 9}),
+                ("POST", "/v1/guests/*/backup", "shop", None),
+                ("GET", "/v1/guests/*/file-ticket", "shop", None),
+                ("PUT", "/v1/guests/*/drain", "shop", None),
+                ("PUT", "/v1/guests/*/review", "shop", None),
+                ("DELETE", "/v1/guests/*/review", "shop", None),
+                ("POST", "/v1/guests/*/accept-keys", "shop", None),
+                ("POST", "/v1/guests/*/move", "shop", {"gateway": "g2"}),
+                ("PUT", "/v1/guests/*/caller-token", "shop", token),
+                ("DELETE", "/v1/guests/*/former-caller-token", "shop", None),
+                ("POST", "/v1/guests/*/close", "shop", None),
+                ("POST", "/v1/guests/*/retired-caller-tokens", "shop", token),
+                ("DELETE", "/v1/guests/*/caller-token", "shop", None),
+                ("DELETE", "/v1/guests/*", "shop", None),
+                ("DELETE", "/v1/protected-guests/*", "till", None),
+                ("POST", "/v1/archive/guests/*/restore", "shop", {}),
+                ("PUT", "/v1/hosts/*/roll", "h6", None),
+                ("PUT", "/v1/hosts/*/drain", "h6", None),
+                ("DELETE", "/v1/hosts/*/drain", "h6", None),
+                ("DELETE", "/v1/nodes/*", "h6", None),
+                ("DELETE", "/v1/needed-nodes/*", "h7", None),
+                ("PUT", "/v1/revoked/*", "h6", None),
+                ("PUT", "/v1/needed-nodes/*/revoked", "h7", None),
+                ("PUT", "/v1/tenants/*/quota", "ann", {"max_guests": 1}),
+                ("POST", "/v1/tenants/*/token", "ann", None),
+                ("POST", "/v1/tenants/*/next-token", "ann", None),
+                ("DELETE", "/v1/tenants/*/former-token", "ann", None),
+                ("DELETE", "/v1/tenants/*/token", "ann", None),
+                ("POST", "/v1/rotations", "", {"subject": "tokens"})]
+        self.assertEqual(set(CHANGING_VERBS) - {use[:2] for use in uses}, NEED_A_SCENE)
+        for method, pattern, name, body in uses:
+            before = len(cluster.run("history").stdout.splitlines())
+            reply = cluster.admin("c1", method, pattern.replace("*", name), body)
+            self.assertLess(reply.status, 300, f"{method} {pattern}: {reply.body}")
+            self.assertGreater(len(cluster.run("history").stdout.splitlines()), before, f"{method} {pattern}")
 
     def test_a_setting_under_a_table_is_refused(self):
         cluster = self.start(hosts=3)

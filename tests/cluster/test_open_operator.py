@@ -1,6 +1,6 @@
 """Open bugs of the operator's commands."""
 
-from going_back import GoingBack
+from going_back import GoingBack, etcd_for
 from harness import tercet, wait_until, wasm
 from open_bugs import demand, open_bug
 from test_rolling_upgrade import LAST_RELEASE
@@ -8,16 +8,43 @@ from test_rolling_upgrade import LAST_RELEASE
 
 class Operator(GoingBack):
     @open_bug
-    def test_nothing_is_deployed_before_a_rebuild_though_no_controller_has_its_disk(self):
-        cluster = self.start(hosts=6, machines=6, archivers=0)
+    def test_no_stale_ledger_serves_while_every_node_that_knows_better_is_away(self):
+        cluster = self.start(hosts=6, machines=6, archivers=1)
         cluster.deploy("shop", "payments", "--on=h1,h2,h3")
-        cluster.kill("e1", "c1", *cluster.ids("h"))
-        self.wipe("etcd", "controllers", "hosts/h4", "hosts/h5", "hosts/h6")
-        tercet("up", "--dir", cluster.folder, "--detach", check=False)  # The hosts that have disks exit.
-        wait_until("the others are up", lambda: {"h4", "h5", "h6"} <= {
-            host["id"] for host in cluster.status()["hosts"] if host["state"] == "up"})
-        done = cluster.run("deploy", "shop", wasm("payments"), check=False)
-        demand("tercet rebuild" in done.stderr, f"the deployment says: {done.stdout}{done.stderr}")
+        transfer = ("shop", "POST", "/transfer", {"from": 0, "to": 1, "amount": 1})
+        cluster.insist(*transfer)
+        self.copy("etcd", "controllers")
+        cluster.kill("h1", "h2")
+        wait_until("they are replaced", lambda: not {"h1", "h2"} & set(cluster.seats("shop")))
+        cluster.run("drain", "h3")
+        self.assertEqual(cluster.insist(*transfer).json["seq"], 2)
+        cluster.down()
+        self.put_back("etcd", "controllers")
+        self.wipe("hosts/h4", "hosts/h5", "hosts/h6", "archive/a1")  # They stay away, in that their disks do.
+        cluster.up()
+        wait_until("it is judged", lambda: cluster.guest("shop")["state"] == "serving" or "older" in cluster.guest("shop")["reason"])
+        demand(cluster.guest("shop")["state"] != "serving", "it serves with one of two payments")
+
+    @open_bug
+    def test_the_disks_of_former_hosts_do_not_foretell_random_bytes(self):
+        cluster = self.start(hosts=6, machines=6, archivers=0)
+        self.open_shop("shop", "--env=ATTEMPTS=2", "--on=h1,h2,h3")  # It then draws its own keys.
+        cluster.kill(*cluster.ids("h"))
+        self.copy("etcd", "controllers", "hosts")
+        cluster.run("drain", "h1", "h2", "h3")
+        self.assertEqual(self.charge(1).status, 200)
+        cluster.down()
+        self.put_back("etcd", "controllers", "hosts")
+        cluster.up()
+        self.assertEqual(self.charge(2).status, 200)
+        demand(self.bank.keys[1] != self.bank.keys[2], "the former hosts drew the same 16 bytes")
+
+    @open_bug
+    def test_etcd_refuses_a_revoked_gateway(self):
+        cluster = self.start(hosts=3, gateways=2)
+        cluster.ended.add("g2")
+        cluster.run("revoke", "g2")
+        demand(not etcd_for(cluster, "g2").write("/example", "1"), "etcd took its write")
 
     @open_bug
     def test_a_guest_of_format_3_takes_a_secret_after_an_upgrade(self):

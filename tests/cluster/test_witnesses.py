@@ -1,5 +1,6 @@
 """After an old or lost etcd, the hosts that are up have a stale ledger. Only a controller or an archiver knows better."""
 
+import faults
 from going_back import GoingBack
 from harness import request, tercet, wait_until, wasm
 
@@ -58,6 +59,15 @@ class Witnesses(GoingBack):
         self.wipe("etcd", "controllers")
         self.assert_rebuild_refuses("later seats", "--lost=h3")
 
+    def test_a_rebuild_that_lacks_a_seat_waits_for_the_archivers(self):
+        cluster = self.cluster
+        self.leave_its_hosts()
+        with faults.cut_off(cluster, "a1"):
+            cluster.kill("e1", "c1", "g1", "h3", "h4", "h5", "h6")
+            self.wipe("etcd", "controllers", "hosts/h4", "hosts/h5", "hosts/h6")
+            self.assert_rebuild_refuses("only its archivers", "--lost=h3")
+        wait_until("the archiver has spoken", lambda: "remembers later seats" in self.rebuild("--lost=h3")[0]["reason"])
+
     def test_a_rebuild_takes_no_namesake_that_an_archiver_saw_abandoned(self):
         self.stop_unheard()
         self.open_ledger("h4,h5,h6")
@@ -84,14 +94,21 @@ class Witnesses(GoingBack):
         self.pay()
 
     def test_nothing_is_deployed_before_the_rebuild(self):
+        self.deploy_after_losing(["e1"], "etcd")
+
+    def test_nothing_is_deployed_before_the_rebuild_though_no_controller_has_its_disk(self):
+        self.deploy_after_losing(["e1", "c1", "h1", "h2", "h3"], "etcd", "controllers")
+
+    def deploy_after_losing(self, nodes, *parts):
         cluster = self.cluster
         cluster.run("backup", "shop", cluster.folder / "backup")
-        cluster.kill("e1", "h4", "h5", "h6")
-        self.wipe("etcd", "hosts/h4", "hosts/h5", "hosts/h6")
+        cluster.kill(*nodes, "h4", "h5", "h6")
+        self.wipe(*parts, "hosts/h4", "hosts/h5", "hosts/h6")
         cluster.ended.update(cluster.ids("h"))
         tercet("up", "--dir", cluster.folder, "--detach", check=False)  # The hosts that have disks exit.
         wait_until("the others are up", lambda: {"h4", "h5", "h6"} <= {
             host["id"] for host in cluster.status()["hosts"] if host["state"] == "up"})
+        cluster.await_exit(*(node for node in nodes if node.startswith("h")))
         for words in (("deploy", "shop", wasm("payments")), ("restore", "shop", cluster.folder / "backup")):
             self.assertRefused(cluster.run(*words, check=False), "tercet rebuild")
         self.assertProblem(request("GET", self.url + "/total"), 503)

@@ -18,5 +18,10 @@ if(last-release IN_LIST optional_suites)
            COMMAND ${TERCET_DEBIAN_PYTHON} -B run.py --build ${PROJECT_BINARY_DIR}
                    --roll-from ${PROJECT_SOURCE_DIR}/build-last-release
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-  set_tests_properties(promises.roll PROPERTIES TIMEOUT 900 LABELS cluster PROCESSORS 2)
+  add_test(NAME promises.roll.from-format-4
+           COMMAND ${TERCET_DEBIAN_PYTHON} -B run.py --build ${PROJECT_BINARY_DIR}
+                   --roll-from ${PROJECT_SOURCE_DIR}/build-format4-release
+           WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set_tests_properties(promises.roll promises.roll.from-format-4
+                       PROPERTIES TIMEOUT 900 LABELS cluster PROCESSORS 2)
 endif()

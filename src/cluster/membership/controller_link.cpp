@@ -84,7 +84,7 @@ void ControllerLink::receive(const SharedBytes& message) {
     unanswered_ = 0;
     tells_of_deafness_ = hello_.role == Role::kGateway;
   }
-  handler_.on_message(*decoded);
+  handler_.on_message(*this, *decoded);
 }
 
 }  // namespace tercet::cluster

@@ -16,7 +16,7 @@ class ControllerLink {
   static constexpr Duration kPatience = 2s;
 
   struct Handler {
-    std::function<void(const FromController&)> on_message;
+    std::function<void(const ControllerLink&, const FromController&)> on_message;
     // It had been answered, and has broken.
     Task on_break;
   };
@@ -33,6 +33,8 @@ class ControllerLink {
   Store::Revision term() const { return term_; }
   // It has not answered for several heartbeats.
   bool is_silent() const;
+  // A process at that address answers, or at least its machine takes what is sent.
+  bool is_alive() const { return !is_silent() || (link_ && link_->is_acknowledged()); }
   // Ask these just before a heartbeat. It has answered all the earlier ones, the last two in time,
   bool is_prompt() const { return answered_ && in_flight_ == 0 && late_beats_ == 0; }
   // or it has answered none for over half a second, or has been behind for about as long and still

@@ -107,10 +107,19 @@ void Uplink::follow_controllers() {
     addresses.push_back(controller->address);
     const uint64_t incarnation = controller->incarnation;
     if (links_.insert(old_links.extract(incarnation)).inserted) continue;
+    // A restarted controller is often reached before its record is read. To close that link would
+    // tell it that this node has died.
+    const auto redialled = std::ranges::find_if(old_links, [&](const auto& old) {
+      return old.second->address() == controller->address && old.second->is_alive();
+    });
+    if (redialled != old_links.end()) {
+      links_[incarnation] = std::move(old_links.extract(redialled).mapped());
+      continue;
+    }
     links_[incarnation] = std::make_unique<ControllerLink>(
         context_.network, controller->address, self_.hello,
         ControllerLink::Handler{
-            .on_message = std::bind_front(&Uplink::receive, this, incarnation),
+            .on_message = std::bind_front(&Uplink::receive, this),
             .on_break = [this] { timer_->set(context_.loop.now() + kReconnect); }});
     links_[incarnation]->beat(heartbeat());
   }
@@ -153,8 +162,8 @@ void Uplink::complain_of_a_late_leader() {
   }
 }
 
-void Uplink::receive(uint64_t from, const FromController& message) {
-  if (links_.at(from).get() != leader()) return;
+void Uplink::receive(const ControllerLink& from, const FromController& message) {
+  if (&from != leader()) return;
   std::visit(Overloaded{[this](const Echo& echo) { hear(echo); }, handler_.on_quiesce,
                         handler_.on_want_holdings, handler_.on_want_chunk, handler_.on_transfers,
                         handler_.on_let_go, handler_.on_reach, handler_.on_env_keys,

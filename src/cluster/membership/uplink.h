@@ -86,7 +86,7 @@ class Uplink {
   void report_calendar();
   void complain_of_a_late_leader();
   ControllerLink* leader() const;
-  void receive(uint64_t from, const FromController& message);
+  void receive(const ControllerLink& from, const FromController& message);
   void hear(const Echo& echo);
 
   const Context& context_;

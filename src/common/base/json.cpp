@@ -1,5 +1,6 @@
 #include "common/base/json.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "common/base/overloaded.h"
@@ -10,30 +11,72 @@ namespace {
 using Document = nlohmann::ordered_json;
 
 // Our own conversions recurse, so hostile text must not choose how deeply.
-constexpr int kMaxDepth = 32;
+constexpr size_t kMaxDepth = 32;
 
-Result<Value> from_document(nlohmann::json& document, int depth) {
-  if (depth > kMaxDepth) return fail("JSON is nested more than {} deep", kMaxDepth);
-  if (document.is_boolean()) return Value{document.get<bool>()};
-  if (document.is_number_unsigned()) return Value{document.get<uint64_t>()};
-  if (document.is_number_integer()) return Value{document.get<int64_t>()};
-  if (document.is_number_float()) return Value{document.get<double>()};
-  if (document.is_string()) return Value{std::move(document.get_ref<std::string&>())};
-  if (document.is_null()) return Value{};
+// Builds a Value from the parser's events. The library's own tree would hide a repeated member, by
+// keeping only the last.
+class ValueBuilder final : public nlohmann::json_sax<nlohmann::json> {
+ public:
+  Result<Value> take() { return std::move(result_); }
 
-  Array array;
-  Object object;
-  for (auto item = document.begin(); item != document.end(); ++item) {
-    Result<Value> value = from_document(*item, depth + 1);
-    TERCET_TRY(value);
-    if (document.is_array()) {
-      array.push_back(std::move(*value));
-    } else {
-      object.emplace_back(item.key(), std::move(*value));
-    }
+  bool null() override { return add({}); }
+  bool boolean(bool value) override { return add({value}); }
+  bool number_integer(int64_t value) override { return add({value}); }
+  bool number_unsigned(uint64_t value) override { return add({value}); }
+  bool number_float(double value, const std::string&) override { return add({value}); }
+  bool string(std::string& value) override { return add({std::move(value)}); }
+  bool binary(binary_t&) override { return false; }
+  bool start_array(size_t) override { return open({Array()}); }
+  bool end_array() override { return close(); }
+  bool start_object(size_t) override { return open({Object()}); }
+
+  bool key(std::string& name) override {
+    std::get<Object>(open_.back().held).emplace_back(std::move(name), Value{});
+    return true;
   }
-  return document.is_array() ? Value{std::move(array)} : Value{std::move(object)};
-}
+
+  bool end_object() override {
+    auto& members = std::get<Object>(open_.back().held);
+    std::ranges::sort(members, {}, &Object::value_type::first);
+    const auto twin = std::ranges::adjacent_find(members, {}, &Object::value_type::first);
+    if (twin == members.end()) return close();
+    result_ = fail("the member \"{}\" is given twice", twin->first);
+    return false;
+  }
+
+  bool parse_error(size_t, const std::string&, const nlohmann::json::exception&) override {
+    result_ = fail("not valid JSON");
+    return false;
+  }
+
+ private:
+  bool open(Value container) {
+    open_.push_back(std::move(container));
+    if (open_.size() <= kMaxDepth) return true;
+    result_ = fail("JSON is nested more than {} deep", kMaxDepth);
+    return false;
+  }
+
+  bool close() {
+    Value whole = std::move(open_.back());
+    open_.pop_back();
+    return add(std::move(whole));
+  }
+
+  bool add(Value value) {
+    if (open_.empty()) {
+      result_ = std::move(value);
+    } else if (auto* array = std::get_if<Array>(&open_.back().held)) {
+      array->push_back(std::move(value));
+    } else {
+      std::get<Object>(open_.back().held).back().second = std::move(value);
+    }
+    return true;
+  }
+
+  std::vector<Value> open_;  // The innermost is last.
+  Result<Value> result_;
+};
 
 Document to_document(const Value& value) {
   return std::visit(Overloaded{
@@ -66,9 +109,9 @@ const Value* Value::find(std::string_view name) const {
 }
 
 Result<Value> parse_value(std::string_view text) {
-  auto document = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
-  if (document.is_discarded()) return fail("not valid JSON");
-  return from_document(document, 0);
+  ValueBuilder builder;
+  nlohmann::json::sax_parse(text, &builder);
+  return builder.take();
 }
 
 std::string print_value(const Value& value, bool indented) {

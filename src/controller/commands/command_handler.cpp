@@ -17,6 +17,9 @@ using Kind = Refusal::Kind;
 
 // Every node keeps the list.
 constexpr size_t kMaxRevoked = 4096;
+// For each tenant. A change rewrites all of a guest's settings, and failovers queue behind it.
+constexpr Duration kHoldChangeGap = 500ms;
+constexpr uint32_t kHoldChangeBurst = 8;
 
 tl::unexpected<Refusal> CommandHandler::why_not_found(const std::string& name,
                                                       const Actor& by) const {
@@ -76,7 +79,7 @@ void CommandHandler::move(const std::string& name, const GatewayId& gateway, Don
   }
   parts_.state.choose_gateway(guest.id(), gateway);
   parts_.actions.note(by, {.verb = "move", .subject = name, .detail = "to " + gateway.value});
-  if (guest.assignment().gateway == gateway)
+  if (guest.assignment().gateway == gateway && !parts_.health.is_orphan(guest))
     return parts_.waiters.add(guest.id(), {}, std::move(done));
   parts_.gateways.move(guest, gateway, Handover::Cause::kOrdered);
   parts_.waiters.add(guest.id(), {guest.assignment().epoch.value + 1}, std::move(done));
@@ -173,6 +176,10 @@ void CommandHandler::change_hold(const std::string& name, const HoldChange& chan
       !format_rules::has_archive(record.spec.format))
     return done(
         refuse(Kind::kInvalid, "{} was deployed by an earlier release: upgrade it first", name));
+  if (!by.tenant.empty() && !hold_changes_.try_emplace(by.tenant, kHoldChangeGap, kHoldChangeBurst)
+                                 .first->second.take(context_.loop.now())) {
+    return done(refuse(Kind::kNotYet, "too many holds have just been changed: try again"));
+  }
   parts_.state.revise(std::move(record), guest->assignment());
   note({change.verb, name, guest->tenant(), change.detail}, std::move(done), by);
 }
@@ -239,7 +246,7 @@ void CommandHandler::set_caller_token(const std::string& name, const TokenChange
   note({"caller-token", name, guest->tenant(), change.describe()}, std::move(done), by);
 }
 
-void CommandHandler::revoke(const std::string& node, Done<> done, const Actor& by) {
+void CommandHandler::revoke(const std::string& node, Done<> done, const Actor& by, bool is_forced) {
   if (const Result<> named = check_name("node", node); !named) {
     return done(refuse(Kind::kInvalid, "{}", named.error().message));
   }
@@ -260,7 +267,8 @@ void CommandHandler::revoke(const std::string& node, Done<> done, const Actor& b
   context_.log(fmt::format("an operator revokes {}", node));
   parts_.chain.append({});
   parts_.lasting.offer(keys::kRevoked + node, revocation_under(context_.seal_key));
-  note({"revoke", node}, std::move(done), by);
+  note({.verb = "revoke", .subject = node, .detail = is_forced ? "by force" : ""}, std::move(done),
+       by);
 }
 
 void CommandHandler::set_quota(const std::string& tenant, const Quota& changes, Done<> done,

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "common/base/token_bucket.h"
 #include "controller/commands/deployer.h"
 #include "controller/commands/hold_change.h"
 #include "controller/commands/removal_guard.h"
@@ -36,14 +37,15 @@ class CommandHandler {
     ActionLog& actions;
     Quarantine& quarantine;
     LastingWriter& lasting;
+    const ArchiverSets& archivers;
   };
 
   CommandHandler(const cluster::Context& context, const Parts& parts)
       : context_(context), parts_(parts) {}
 
   RemovalGuard guard() const {
-    return {parts_.mirror, parts_.detector, parts_.state,
-            parts_.health, parts_.kept,     parts_.lasting};
+    return {parts_.mirror, parts_.detector, parts_.state,    parts_.health,
+            parts_.kept,   parts_.lasting,  parts_.archivers};
   }
 
   void deploy(Deployment deployment, Done<GuestStatus> done);
@@ -61,7 +63,7 @@ class CommandHandler {
                  const Actor& by);
   void set_caller_token(const std::string& name, const TokenChange& change, Done<> done,
                         const Actor& by);
-  void revoke(const std::string& node, Done<> done, const Actor& by);
+  void revoke(const std::string& node, Done<> done, const Actor& by, bool is_forced);
   void change_hold(const std::string& name, const HoldChange& change, Done<> done, const Actor& by);
   void note(Action action, Done<> done, const Actor& by);
   void set_quota(const std::string& tenant, const Quota& changes, Done<> done, const Actor& by);
@@ -71,6 +73,7 @@ class CommandHandler {
 
   const cluster::Context& context_;
   const Parts parts_;
+  std::map<std::string, TokenBucket> hold_changes_;  // By tenant.
 };
 
 }  // namespace tercet::controller

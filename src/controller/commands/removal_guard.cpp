@@ -18,6 +18,7 @@ Outcome<> RemovalGuard::check_node(const std::string& node, Removal removal) con
   for (const auto& [id, guest] : state.guests()) {
     if (guest.assignment().gateway.value == node) TERCET_TRY(check_log_is_elsewhere(guest, health));
   }
+  TERCET_TRY(check_archive(node));
   return check_another_could_lead(node);
 }
 
@@ -84,15 +85,32 @@ Outcome<> check_log_is_elsewhere(const Guest& guest, const Health& health) {
                 guest.name(), guest.assignment().gateway);
 }
 
+Outcome<> RemovalGuard::check_archive(const std::string& node) const {
+  const auto is_lost = [&](const ArchiverAddress& member) {
+    return member.id == node || is_revoked(member.id) || !archivers.answers(member);
+  };
+  for (const auto& [name, set] : archivers.sets()) {
+    if (std::ranges::count(set.members, node, &ArchiverAddress::id) == 0) continue;
+    const std::vector<ArchiverAddress> members = set.for_assignment();
+    if (std::cmp_less(std::ranges::count_if(members, is_lost), archive_quorum(members.size())))
+      continue;
+    return refuse(Refusal::Kind::kConflict,
+                  "{} may have the only copy of a part of the archive. Start the other archivers "
+                  "of its set, if it has any. To give that part up, add --force",
+                  node);
+  }
+  return {};
+}
+
 // The leader is the one controller that its own detector need not hear.
 Outcome<> RemovalGuard::check_another_could_lead(const std::string& node) const {
   const auto leader = cluster::parse_record<cluster::ControllerRecord>(
       mirror.get(cluster::keys::kLeader).value.value_or(""));
-  if (!leader || leader->id != node) return {};
+  if (!leader || !mirror.get(cluster::keys::kControllers + node).value) return {};
   for (const Store::Item& item : mirror.under(cluster::keys::kControllers)) {
     const std::string id = item.key.substr(cluster::keys::kControllers.size());
     if (id != node && !is_revoked(id) &&
-        detector.status_of(Role::kController, id).liveness == Liveness::kUp)
+        (id == leader->id || detector.status_of(Role::kController, id).liveness == Liveness::kUp))
       return {};
   }
   return refuse(Refusal::Kind::kConflict,

@@ -1,12 +1,14 @@
 // Whether a command may give up a node, or the log that a gateway holds, with no --force.
 //
 // An acknowledged input may be on any quorum of seats and nowhere else. So the seats that are given
-// up must never be a quorum. Replicas that etcd does not list count too.
+// up must never be a quorum. Replicas that etcd does not list count too. Likewise for a set of
+// archivers.
 #pragma once
 
 #include <string>
 
 #include "controller/recovery/kept_replicas.h"
+#include "controller/state/archiver_sets.h"
 #include "controller/state/failure_detector.h"
 #include "controller/state/lasting_writer.h"
 
@@ -25,6 +27,7 @@ struct RemovalGuard {
   const Health& health;
   const KeptReplicas& kept;
   const LastingWriter& lasting;
+  const ArchiverSets& archivers;
 
   Outcome<> check_node(const std::string& node, Removal removal) const;
   Outcome<> check_move(const std::string& guest, const GatewayId& to) const;
@@ -34,6 +37,7 @@ struct RemovalGuard {
  private:
   Outcome<> check_seats(const HostId& host, Removal removal) const;
   Outcome<> check_unlisted_replicas(const HostId& host) const;
+  Outcome<> check_archive(const std::string& node) const;
   Outcome<> check_another_could_lead(const std::string& node) const;
 };
 

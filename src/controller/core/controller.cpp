@@ -312,7 +312,7 @@ void Controller::revoke(const std::string& node, Done<> done, const Actor& by, b
   const Outcome<> safe =
       leader_->commands().guard().check_node(node, RemovalGuard::Removal::kFinal);
   if (!safe && !is_forced) return done(safe);
-  leader_->commands().revoke(node, std::move(done), by);
+  leader_->commands().revoke(node, std::move(done), by, is_forced);
 }
 
 void Controller::note(Action action, Done<> done, const Actor& by) {

@@ -49,7 +49,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
                 health_, defragmenter_, standbys_, actions_),
       kept_(context, mirror, state_, memory, stops_),
       rebuilder_(context, {mirror, detector, chain_, state_, health_, modules_, actions_, memory,
-                           archivers_, lasting_, stops_}),
+                           archivers_, lasting_, stops_, kept_}),
       sweeper_(context, mirror),
       formats_(context, mirror, state_, rebuilder_),
       reporter_(context, mirror, detector, chain_, state_, health_, seats_, kept_, shares_,
@@ -58,7 +58,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       upgrader_(context, chain_, state_, modules_, quotas_, archivers_, reporter_, actions_),
       commands_(context,
                 {mirror, detector, chain_, state_, health_, seats_, gateways_, deployer_, stopper_,
-                 backups_, kept_, quotas_, waiters_, actions_, quarantine_, lasting_}) {
+                 backups_, kept_, quotas_, waiters_, actions_, quarantine_, lasting_, archivers_}) {
   detector.begin_term(
       term, {.on_change = std::bind_front(&Leader::follow_node, this),
              .on_reports = std::bind_front(&Leader::take_reports, this),

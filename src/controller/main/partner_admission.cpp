@@ -5,6 +5,7 @@
 #include <fmt/chrono.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "cluster/records/env_encryption.h"
@@ -129,7 +130,34 @@ Result<> change_program_secrets(const api::PartnerChanges& asked,
   return {};
 }
 
+// Requires: change_partners() has accepted `name`.
+std::string label_of(SecretKind kind, const std::string& name,
+                     const std::vector<std::string>& allowed) {
+  const bool is_origin = kind != SecretKind::kForProgram;
+  return GuestSecret{kind, is_origin ? secure_origin(name, allowed).value() : name}.label();
+}
+
+std::map<SecretKind, std::vector<std::string>> unset_by_kind(const api::PartnerChanges& asked) {
+  return {{SecretKind::kClientCertificate, asked.unset_client_certs},
+          {SecretKind::kCallAuthority, asked.unset_call_authorities},
+          {SecretKind::kForProgram, asked.unset_secrets}};
+}
+
 }  // namespace
+
+Result<> check_unset_are_held(const api::PartnerChanges& asked,
+                              const std::vector<std::string>& labels,
+                              const std::vector<std::string>& allowed) {
+  for (const auto& [kind, names] : unset_by_kind(asked)) {
+    for (const std::string& name : names) {
+      if (name == api::kUnsetAll || std::ranges::count(labels, label_of(kind, name, allowed)) > 0)
+        continue;
+      return fail("--unset-{} names one that the guest does not have, so nothing was changed",
+                  GuestSecret{kind}.option());
+    }
+  }
+  return {};
+}
 
 Result<> change_partners(const api::PartnerChanges& asked, Revision& next) {
   for (const std::string& origin : next.allowed_calls) TERCET_TRY(check_allowed_call(origin));
@@ -185,26 +213,20 @@ Result<> restore_partners(const api::Provenance& backup, const api::PartnerChang
   spec.secrets = {
       cluster::decrypt_from_backup(from_hex(backup.encrypted_secrets), cluster_key, spec.tenant)};
   TERCET_TRY(change_partners(asked, spec));
+  TERCET_TRY(check_unset_are_held(asked, backup.secrets, spec.allowed_calls));
 
   std::set<std::string> missing(backup.secrets.begin(), backup.secrets.end());
   for (const GuestSecret& secret : spec.secrets.value) missing.erase(secret.label());
-  const auto excuse = [&](SecretKind kind, const std::vector<std::string>& unset) {
+  for (const auto& [kind, unset] : unset_by_kind(asked)) {
+    const std::string prefix = GuestSecret{kind}.label();
     for (const std::string& name : unset) {
       if (name == api::kUnsetAll) {
-        std::erase_if(missing, [&](const std::string& label) {
-          return label.starts_with(GuestSecret{kind}.label());
-        });
+        std::erase_if(missing, [&](const std::string& label) { return label.starts_with(prefix); });
       } else {
-        const bool is_origin = kind != SecretKind::kForProgram;
-        missing.erase(
-            GuestSecret{kind, is_origin ? secure_origin(name, spec.allowed_calls).value() : name}
-                .label());
+        missing.erase(label_of(kind, name, spec.allowed_calls));
       }
     }
-  };
-  excuse(SecretKind::kClientCertificate, asked.unset_client_certs);
-  excuse(SecretKind::kCallAuthority, asked.unset_call_authorities);
-  excuse(SecretKind::kForProgram, asked.unset_secrets);
+  }
   if (missing.empty()) return {};
   return fail(
       "only the cluster and the tenant that made a backup can read its secrets: give --{0}=FILE "

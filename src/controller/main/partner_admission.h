@@ -19,4 +19,10 @@ Result<> allow_for_tenant(const std::string& origin, const std::vector<std::stri
 Result<> restore_partners(const api::Provenance& backup, const api::PartnerChanges& asked,
                           ByteView cluster_key, GuestSpec& spec);
 
+// A misspelt name would leave a leaked secret in force. `labels` are of those that the guest has.
+// Requires: change_partners() has accepted `asked`, for the origins `allowed`.
+Result<> check_unset_are_held(const api::PartnerChanges& asked,
+                              const std::vector<std::string>& labels,
+                              const std::vector<std::string>& allowed);
+
 }  // namespace tercet::controller

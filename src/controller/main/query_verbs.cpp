@@ -1,5 +1,8 @@
 #include "controller/main/query_verbs.h"
 
+#include <absl/strings/escaping.h>
+
+#include "common/exchange/file_purpose.h"
 #include "controller/main/page.h"
 #include "platform/http/headers.h"
 
@@ -8,6 +11,13 @@ namespace {
 
 constexpr size_t kMaxStatusCallers = 256;
 constexpr Duration kGatewayTimeout = 2s;
+
+std::string describe(const FilePurpose& purpose) {
+  constexpr size_t kLongestPathShown = 128;
+  if (purpose.operation.empty()) return "any operation on any file";
+  return fmt::format("{} {}", purpose.operation,
+                     absl::Utf8SafeCEscape(purpose.path.substr(0, kLongestPathShown)));
+}
 
 }  // namespace
 
@@ -39,7 +49,10 @@ QueryVerbs::QueryVerbs(ManagementApi& api, const Timing& usual) : api_(api), usu
   });
   api.serve(verbs::kFileTicket, [this](auto& call) {
     const node::Exchange& exchange = call;
-    record(exchange, "files", {}, [this, exchange] { relay(exchange, "file-ticket"); });
+    const Result<FilePurpose> purpose = FilePurpose::parse(exchange.query);
+    if (!purpose) return exchange.refuse(400, purpose.error().message);
+    record(exchange, "files", describe(*purpose),
+           [this, exchange] { relay(exchange, "file-ticket"); });
   });
   api.serve(verbs::kHeldCalls, [this](auto& call) { relay(call, "calls"); });
   api.serve(verbs::kDecideCall, [this](auto& call) { decide_call(call, call.request); });

@@ -45,7 +45,8 @@ bool can_take_more(const GatewayForecast& forecast, const std::vector<GatewayId>
          });
 }
 
-// First, as few neighbours of other tenants as the loads allow: see placement/tenant_rules.h. Then
+// Of the sound gateways, only those of the newest release, which has the fewest bugs. Among those,
+// first as few neighbours of other tenants as the loads allow: see placement/tenant_rules.h. Then
 // the lightest, or one that is nearly as light and has more neighbours of the guest's own tenant:
 // guests that share a host and a gateway share their frames. Gateways are weighed as the rebalancer
 // weighs them, or the two would undo each other's work.
@@ -66,6 +67,9 @@ std::optional<GatewayId> choose_among(const Observation& seen, const GatewayFore
   if (!std::ranges::all_of(candidates, misses_a_seat)) std::erase_if(candidates, misses_a_seat);
   const auto is_starved = [&](const GatewayId& id) { return seen.health.is_starved(id); };
   if (!std::ranges::all_of(candidates, is_starved)) std::erase_if(candidates, is_starved);
+  const auto format_of = [&](const GatewayId& id) { return seen.gateways.at(id).formats.newest; };
+  const uint8_t newest = format_of(std::ranges::max(candidates, {}, format_of));
+  std::erase_if(candidates, [&](const GatewayId& id) { return format_of(id) < newest; });
   const std::vector<GatewayId> gateways = keep_off_seats(seen, candidates, seats);
   const GatewayShare share(forecast.load_of(candidates), candidates.size());
   const auto weight = [&](const GatewayId& id) { return share.weigh(forecast.load_of(id)); };
@@ -88,6 +92,10 @@ std::optional<GatewayId> choose_among(const Observation& seen, const GatewayFore
     }
   }
   return best;
+}
+
+bool may_call(const GuestSpec& spec) {
+  return !spec.allowed_calls.empty() || !spec.former_calls.value.empty();
 }
 
 // The handovers from a gateway that is cut off may themselves congest the queue.
@@ -139,9 +147,10 @@ bool repeats_open_calls(const Observation& seen, const GatewayId& id) {
   return !format_rules::sends_calls_at_most_once(Format{seen.gateways.at(id).formats.newest});
 }
 
-bool may_have_open_calls(const Guest& guest) {
-  const GuestSpec& spec = guest.record.spec;
-  return !spec.allowed_calls.empty() || !spec.former_calls.value.empty();
+bool may_have_open_calls(const Guest& guest) { return may_call(guest.record.spec); }
+
+bool would_repeat_calls(const Observation& seen, const Guest& guest, const GatewayId& id) {
+  return may_have_open_calls(guest) && !guest.assignment().fresh && repeats_open_calls(seen, id);
 }
 
 std::optional<GatewayId> choose_gateway(const Observation& seen, const Tenant& tenant,
@@ -165,6 +174,14 @@ std::optional<GatewayId> choose_next_gateway(const Observation& seen, const Gues
                                              const std::optional<GatewayId>& except) {
   return choose_gateway(seen, guest.tenant(), guest.assignment().seats, except,
                         may_have_open_calls(guest));
+}
+
+Result<GatewayId> choose_gateway_to_revive(const Observation& seen, const GuestSpec& spec,
+                                           const std::vector<Member>& seats) {
+  if (auto gateway = choose_gateway(seen, spec.tenant, seats, std::nullopt, may_call(spec)))
+    return std::move(*gateway);
+  if (!choose_gateway(seen, spec.tenant, seats)) return fail("no gateway is up: start one");
+  return fail("a gateway of format 3 would send its open calls again: start a newer one");
 }
 
 // A broken host that has an input can deny it, so the seat that is slow to answer may hold the only
@@ -278,7 +295,7 @@ OrphanPlan place_orphans(const Observation& seen, size_t limit) {
   for (const Guest* guest : list_orphans(seen)) {
     if (plan.handovers.size() == limit) return {std::move(plan.handovers), seen.now, true};
     const GatewayId& own = guest->assignment().gateway;
-    if (seen.takes_guests_of(own, guest->tenant())) {
+    if (seen.takes_guests_of(own, guest->tenant()) && !would_repeat_calls(seen, *guest, own)) {
       plan.handovers.push_back({guest->id(), own, Cause::kGatewayRestarted});
       continue;
     }

@@ -55,6 +55,7 @@ std::vector<GatewayId> keep_off_seats(const Observation& seen, std::vector<Gatew
 // safe.
 bool repeats_open_calls(const Observation& seen, const GatewayId& id);
 bool may_have_open_calls(const Guest& guest);
+bool would_repeat_calls(const Observation& seen, const Guest& guest, const GatewayId& id);
 
 // One of the tenant's own, or else a shared one, and never another tenant's. Empty if there is
 // none.
@@ -64,6 +65,9 @@ std::optional<GatewayId> choose_gateway(const Observation& seen, const Tenant& t
                                         bool has_calls = false);
 std::optional<GatewayId> choose_next_gateway(const Observation& seen, const Guest& guest,
                                              const std::optional<GatewayId>& except = {});
+// For a guest that has run, and whose record is being made anew.
+Result<GatewayId> choose_gateway_to_revive(const Observation& seen, const GuestSpec& spec,
+                                           const std::vector<Member>& seats);
 
 // By the guest's latest report.
 std::optional<Handover> review_gateway(const Observation& seen, const Guest& guest);

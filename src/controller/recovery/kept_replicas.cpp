@@ -159,6 +159,11 @@ std::vector<KeptReplica> KeptReplicas::on(const HostId& host) const {
       .replicas;
 }
 
+bool KeptReplicas::has_unlisted_guest() const {
+  return std::ranges::any_of(
+      kept_, [&](const auto& item) { return !item.second.empty() && !state_.find(item.first); });
+}
+
 std::string KeptReplicas::explain_suspension(const Guest& guest) const {
   if (stops_.is_stopped(guest.record.spec, guest.record.lineage)) {
     return fmt::format(

@@ -28,6 +28,8 @@ class KeptReplicas {
   void tick();
 
   std::vector<KeptReplica> on(const HostId& host) const;
+  // Whether a host keeps a replica, with this cluster's seal, of a guest that etcd lacks.
+  bool has_unlisted_guest() const;
   // For the operator: why a suspended guest does not serve, and what to do.
   std::string explain_suspension(const Guest& guest) const;
   // In any lineage of it that is kept or remembered.

@@ -98,8 +98,8 @@ Outcome<Assignment> Quarantine::plan_repair(const QuarantinedGuest& guest) const
     if (!guest.hosts.contains(seat)) assignment.forgotten.push_back(seat);
   }
   const auto gateway =
-      choose_gateway(state.observe(parts_.health), guest.spec.tenant, assignment.seats);
-  if (!gateway) return refuse(Refusal::Kind::kNotYet, "no gateway is up: start one");
+      choose_gateway_to_revive(state.observe(parts_.health), guest.spec, assignment.seats);
+  if (!gateway) return refuse(Refusal::Kind::kNotYet, "{}", gateway.error().message);
   return state.handed_to(*gateway, std::move(assignment));
 }
 

@@ -125,7 +125,7 @@ bool Rebuilder::is_needed() const {
       return !parts_.state.find(bearer.first) && !parts_.state.quarantined().contains(bearer.first);
     });
   };
-  return misses_one(parts_.memory.recollection()) ||
+  return parts_.kept.has_unlisted_guest() || misses_one(parts_.memory.recollection()) ||
          std::ranges::any_of(parts_.mirror.under(keys::kRecalled), [&](const Store::Item& item) {
            const std::string node = item.key.substr(keys::kRecalled.size());
            return parts_.mirror.get(keys::kControllers + node).value &&
@@ -231,6 +231,7 @@ Result<Revival> Rebuilder::judge(const Round& round, GuestId guest) const {
     const Result<> named = check_bears_its_name(round, newest_config(evidence.holdings).spec);
     proven = named.and_then([&] { return prove(evidence, now); });
     if (proven) proven = heed_memory(round, *proven, evidence);
+    if (proven) proven = check_witnesses(*proven, evidence).map([&] { return *proven; });
   }
   if (proven) return proven;
   if (round.order.forced.contains(guest)) {
@@ -242,6 +243,20 @@ Result<Revival> Rebuilder::judge(const Round& round, GuestId guest) const {
       "{0}. `tercet rebuild --force {1}` goes on from what there is, and `tercet discard "
       "{1} --force` deletes it",
       proven.error().message, guest);
+}
+
+// Of two seats that were replaced while they were down, only the third had notice. If that one is
+// lost, their disks pass for current, and the archivers may be all that knows better.
+Result<> Rebuilder::check_witnesses(const Revival& revival, const Evidence& evidence) const {
+  const std::string& name = revival.spec.archive.value.set;
+  const auto is_lost = [&](const HostId& seat) { return !evidence.holdings.contains(seat); };
+  if (name.empty() || std::ranges::none_of(newest_config(evidence.holdings).seats, is_lost))
+    return {};
+  if (const auto sets = parts_.archivers.sets(); sets.contains(name) && sets.at(name).has_quorum())
+    return {};
+  return fail(
+      "with a seat lost, only its archivers may know of later seats. Start them, with empty disks "
+      "if theirs are gone");
 }
 
 // A guest is suspended if it has fewer forced recoveries than a controller remembers. One that was
@@ -391,8 +406,8 @@ Result<> Rebuilder::revive(const Round& round, const Revival& revival) {
     if (!round.answered.contains(seat)) assignment.forgotten.push_back(seat);
   }
   const auto gateway =
-      choose_gateway(state.observe(parts_.health), revival.spec.tenant, assignment.seats);
-  if (!gateway) return fail("no gateway is up. Start one, and repeat this");
+      choose_gateway_to_revive(state.observe(parts_.health), revival.spec, assignment.seats);
+  TERCET_TRY(gateway);
   assignment = state.handed_to(*gateway, std::move(assignment));
   assignment.forced = revival.forced;
 

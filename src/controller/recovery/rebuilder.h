@@ -16,6 +16,7 @@
 #include "cluster/membership/lineage_memory.h"
 #include "controller/modules/module_retriever.h"
 #include "controller/policy/evidence.h"
+#include "controller/recovery/kept_replicas.h"
 #include "controller/recovery/testimony.h"
 #include "controller/state/action_log.h"
 #include "controller/state/archiver_sets.h"
@@ -38,6 +39,7 @@ class Rebuilder {
     const ArchiverSets& archivers;
     LastingWriter& lasting;
     const RecordedStops& stops;
+    const KeptReplicas& kept;
   };
 
   Rebuilder(const cluster::Context& context, const Parts& parts);
@@ -52,7 +54,7 @@ class Rebuilder {
   // Meanwhile no guest may start: it could take the name, or two hosts, of one that is to come
   // back.
   bool is_under_way() const { return round_ || context_.loop.now() < under_way_until_; }
-  // A controller remembers guests that this etcd has lost, and no rebuild has begun.
+  // A controller or a host knows of guests that this etcd has lost, and no rebuild has begun.
   bool is_needed() const;
   // Hosts may join with the disks that they have.
   bool is_open() const { return open_until_.has_value(); }
@@ -82,6 +84,7 @@ class Rebuilder {
   Result<Revival> judge(const Round& round, GuestId guest) const;
   Result<> check_bears_its_name(const Round& round, const GuestSpec& spec) const;
   Result<Revival> heed_memory(const Round& round, Revival revival, const Evidence& evidence) const;
+  Result<> check_witnesses(const Revival& revival, const Evidence& evidence) const;
   Result<> check_fits(const Round& round, const Revival& revival) const;
   Result<bool> has_modules(Round& round, const GuestSpec& spec);
   void drop_unbegun_upgrade(Round& round, GuestSpec& spec);

@@ -224,6 +224,8 @@ void Front::submit_file_order(const GuestSpec& spec, const Request& request,
   const Result<RequestOptions> options = read_wishes(request.headers, key_);
   if (!options) return refuse(responder, 400, options.error().message);
   if (request.body.size() > kMaxBody) return refuse(responder, 413, "An order may have 1 MiB");
+  if (!ticket_allows(http::bearer_token(request.headers).value_or(""), request.body))
+    return refuse(responder, 403, "That ticket is for another path or operation");
   Arrival arrival = responder.arrival();
   arrival.token = kSiblingToken;
   submit_(spec.id,

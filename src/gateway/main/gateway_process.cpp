@@ -164,10 +164,12 @@ class GatewayRole final : public node::NodeRole {
                     });
     add_guest_route(
         "GET", "/v1/hosted/*/file-ticket", [this](GuestId guest, const node::Exchange& exchange) {
+          const Result<FilePurpose> purpose = FilePurpose::parse(exchange.query);
+          if (!purpose) return exchange.refuse(400, purpose.error().message);
           exchange.reply(api::FileTicket{
               fmt::format("{}{}{}", self_.url, kFileOrdersPath, gateway_.spec_of(guest)->name),
               front::make_file_ticket(front::file_ticket_key(*log_key_, guest),
-                                      node_.loop().wall_time())});
+                                      node_.loop().wall_time(), *purpose)});
         });
     add_guest_route("GET", "/v1/hosted/*/calls",
                     std::bind_front(list_held_calls, std::cref(gateway_)));

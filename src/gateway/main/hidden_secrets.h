@@ -2,9 +2,13 @@
 #pragma once
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
+#include <set>
+
+#include "common/base/json.h"
 #include "common/spec/spec.h"
 #include "platform/http/headers.h"
 
@@ -16,7 +20,7 @@ class HiddenSecrets {
     for (const GuestSecret& secret : spec.secrets.value) {
       const Bytes value(absl::StripAsciiWhitespace(secret.value));
       if (secret.kind != GuestSecret::Kind::kForProgram || value.empty()) continue;
-      for (const Bytes& spelling : {value, as_in_a_url(value)}) {
+      for (const Bytes& spelling : spellings_of(value)) {
         names_.emplace_back(spelling, fmt::format("[secret {}]", secret.name));
         longest_ = std::max(longest_, spelling.size());
       }
@@ -45,6 +49,20 @@ class HiddenSecrets {
   }
 
  private:
+  static std::set<Bytes> spellings_of(const Bytes& value) {
+    const Bytes quoted = json::print(value), in_json = quoted.substr(1, quoted.size() - 2);
+    const Bytes base64 = absl::Base64Escape(value);
+    return {value,
+            as_in_a_url(value),
+            absl::StrReplaceAll(as_in_a_url(value), {{"%20", "+"}}),
+            in_json,
+            absl::StrReplaceAll(in_json, {{"/", "\\/"}}),
+            base64.substr(0, base64.find('=')),
+            absl::WebSafeBase64Escape(value),
+            to_hex(value),
+            absl::AsciiStrToUpper(to_hex(value))};
+  }
+
   static Bytes as_in_a_url(ByteView value) {
     Bytes escaped;
     for (const char byte : value) {

@@ -63,10 +63,10 @@ void DiskIdentity::enrol() {
 void DiskIdentity::ask_to_be_vouched_for() {
   context_.store.list(cluster::keys::kAllListed, [this](const Result<Store::Listing>& listing) {
     if (has_matched_) return;
-    if (listing && !listing->items.empty()) {
-      if (!handler_.testify() || handler_.is_vouched_for()) return write(held_);
-    } else if (listing) {
-      return handler_.on_refused(mismatch());
+    if (listing) {
+      const bool lists_guests = !listing->items.empty();
+      if (!handler_.testify() || handler_.is_vouched_for())
+        return lists_guests ? write(held_) : handler_.on_refused(mismatch());
     }
     unanswered_ += handler_.is_heard_by_leader();
     unanswered_ > kMostUnanswered ? handler_.on_refused(mismatch()) : retry();

@@ -5,7 +5,8 @@
 // that lacks it in only two ways. One is an operator's `tercet rebuild`. The other is for an etcd
 // that lists guests, and may be a copy from before the host joined. Then the host reports what it
 // keeps, since that may be the only sign that the copy is old, and waits for the leader to find
-// its own seal there.
+// its own seal there. A host that is turned away reports too, before it exits: the leader must not
+// take this etcd for a new cluster's, and give a lost guest's name to another.
 #pragma once
 
 #include <filesystem>

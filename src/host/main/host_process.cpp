@@ -78,7 +78,7 @@ class HostRole final : public node::NodeRole {
                               .is_vouched_for = [this] { return agent_->is_vouched_for(); }});
     agent_.emplace(
         context, self(), std::bind_front(&HostRole::adopt_when_safe, this),
-        cluster::HostAgent::DiskReader{std::bind_front(&Host::holdings, host_.get()),
+        cluster::HostAgent::DiskReader{std::bind_front(&HostRole::holdings, this),
                                        std::bind_front(&ModuleShelf::hashes, &host_->modules()),
                                        {std::bind_front(&ModuleShelf::read, &host_->modules()),
                                         std::bind_front(&Host::store_module, host_.get()),
@@ -202,6 +202,11 @@ class HostRole final : public node::NodeRole {
               return exchange.refuse(413, "the guest's state is too large for a backup");
           }
         });
+  }
+
+  // A rebuild must not count on a host that may yet be turned away.
+  std::optional<std::vector<ReplicaOnDisk>> holdings() {
+    return adopted_ ? host_->holdings() : std::nullopt;
   }
 
   bool testify() {

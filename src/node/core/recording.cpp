@@ -15,7 +15,8 @@ namespace fs = std::filesystem;
 namespace {
 
 Result<api::Sample> parse_sample(ByteView text) {
-  Result<api::Sample> sample = text.empty() ? api::Sample{} : json::parse<api::Sample>(text);
+  Result<api::Sample> sample =
+      text.empty() ? api::Sample{} : json::parse_strictly<api::Sample>(text);
   if (sample && sample->one_in == 0) return fail("one_in must be at least 1");
   return sample;
 }

@@ -14,7 +14,7 @@
 
 #include "cluster/api/route.h"
 #include "common/base/byte_allowance.h"
-#include "common/base/json.h"
+#include "common/base/json_members.h"
 #include "common/model/action.h"
 #include "node/core/credentials.h"
 #include "platform/http/server.h"
@@ -48,7 +48,7 @@ struct Exchange {
   template <class T>
   std::optional<T> parse_body() const {
     if (!has_short_body()) return std::nullopt;
-    Result<T> value = json::parse<T>(body.view());
+    Result<T> value = json::parse_strictly<T>(body.view());
     if (value) return std::move(*value);
     refuse(400, value.error().message);
     return std::nullopt;

@@ -25,7 +25,10 @@ uint64_t draw_number() {
 
 Result<ApiResponse> GuestFiles::post(ByteView body, ByteView key) {
   if (!ticket_) {
-    const Result<api::FileTicket> ticket = cluster_.call(api::verbs::kFileTicket, guest_);
+    auto verb = api::verbs::kFileTicket;
+    const std::string pattern = fmt::format("{}?{}", verb.pattern, purpose_.text());
+    verb.pattern = pattern.c_str();
+    const Result<api::FileTicket> ticket = cluster_.call(verb, guest_);
     TERCET_TRY(ticket);
     ticket_ = *ticket;
     has_had_ticket_ = true;
@@ -47,6 +50,8 @@ Result<ApiResponse> GuestFiles::post(ByteView body, ByteView key) {
 }
 
 Result<FileAnswer> GuestFiles::order(const FileOrder& order) {
+  const FilePurpose purpose = FilePurpose::of(order);
+  if (std::exchange(purpose_, purpose) != purpose) ticket_.reset();
   const Bytes body = encode(order);
   const bool needs_key = order.kind == kCommit || order.kind == kRemove;
   const Bytes key = needs_key ? fmt::format("{:016x}{:016x}", draw_number(), draw_number()) : "";
@@ -123,7 +128,7 @@ Result<> GuestFiles::write(ByteView path, ByteView contents) {
   TERCET_TRY(order({.kind = kBegin, .path = path, .upload = id, .size = contents.size()}));
   Result<> done = upload({.kind = kWrite, .path = path, .upload = id}, contents);
   // If this fails too, the replicas give the upload up by themselves.
-  if (!done) std::ignore = order({.kind = kCancel, .upload = id});
+  if (!done) std::ignore = order({.kind = kCancel, .path = path, .upload = id});
   return done;
 }
 

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "common/exchange/file_order.h"
+#include "common/exchange/file_purpose.h"
 #include "platform/http/client.h"
 #include "platform/loop/event_loop.h"
 #include "tools/client/cluster.h"
@@ -34,6 +34,7 @@ class GuestFiles {
   const Cluster& cluster_;
   const std::string guest_;
   std::optional<api::FileTicket> ticket_;
+  FilePurpose purpose_;  // Of that ticket.
   bool has_had_ticket_ = false;
   net::EventLoop loop_;
   http::Client client_;

@@ -48,6 +48,10 @@ void Listing::add_bytes(ByteView bytes, const std::string& meaning) {
   }
 }
 
+Bytes golden_bytes(const std::string& name) {
+  return bytes_in(test::read_text(GOLDEN_FILES "/" + name));
+}
+
 std::string advice(const std::string& version) {
   return fmt::format(
       "A format has changed, unless only names differ. If that is meant, raise its version ({}) "

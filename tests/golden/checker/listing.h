@@ -59,6 +59,9 @@ class Listing {
   std::string text_;
 };
 
+// The bytes that a golden file lists.
+Bytes golden_bytes(const std::string& name);
+
 // What to do about a golden file that differs. `version` names the constant that covers it.
 std::string advice(const std::string& version);
 

@@ -19,7 +19,7 @@ TEST_F(LinkToAController, IsNeitherLateNorPromptJustAfterOneSlowAnswer) {
                                     })
                             .value();
   const cluster::Hello hello{.role = Role::kHost, .id = "h1"};
-  cluster::ControllerLink link(host.process.network, "c1:1", hello, {[](const auto&) {}, [] {}});
+  cluster::ControllerLink link(host.process.network, "c1:1", hello, {[](const auto&...) {}, [] {}});
   const auto beat = [&](int answers) {
     link.beat({});
     wait(250ms);

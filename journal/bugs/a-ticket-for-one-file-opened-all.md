@@ -1,0 +1,13 @@
+# A ticket for one file opened all
+
+Found by: a model's reading of the code.
+
+**How it showed.** The ticket of `tercet ls` could remove any file of that guest for a minute, and the history said only "files".
+
+**Cause.** It signed only the guest and the time.
+
+**Mend.** It signs a `FilePurpose` too, which the history shows. The documented request with no parameter still gets a ticket for all, and the history says so.
+
+**Test.** `cluster.copying_files`
+
+**Cost.** One ticket, and one line of history, for each file.

@@ -1,0 +1,23 @@
+// What a ticket for a guest's files allows: one operation on one path.
+#pragma once
+
+#include <string>
+
+#include "common/base/result.h"
+#include "common/exchange/file_order.h"
+
+namespace tercet {
+
+struct FilePurpose {
+  std::string operation;  // "list", "read", "write" or "remove". If empty, all is allowed.
+  Bytes path;
+
+  static FilePurpose of(const FileOrder& order);
+  // "OPERATION=PATH", with the path in hex, or nothing. A leading question mark is skipped.
+  static Result<FilePurpose> parse(ByteView text);
+  std::string text() const;
+
+  bool operator==(const FilePurpose&) const = default;
+};
+
+}  // namespace tercet
