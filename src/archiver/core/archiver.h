@@ -11,6 +11,7 @@
 #pragma once
 
 #include "archiver/core/feed_server.h"
+#include "archiver/core/refiller.h"
 #include "archiver/core/replay_queue.h"
 #include "archiver/core/site_watcher.h"
 #include "cluster/membership/module_fetcher.h"
@@ -27,6 +28,8 @@ class Archiver {
     cold::CacheLimits cold_cache;
     // See AskRoom.
     std::function<uint64_t()> spare_bytes = [] { return UINT64_MAX; };
+    // S3 has every catalog that was written before this time. Null without S3.
+    std::function<RealTime()> copied_through;
     // Turns the address that was bound into the one at which other nodes reach it.
     std::function<Address(const Address& bound)> advertise = std::identity();
   };
@@ -52,6 +55,7 @@ class Archiver {
     std::optional<host::TreeGiver> cold_giver;
     std::unique_ptr<Timer> patience;
     std::unique_ptr<Timer> heartbeat;  // While a replay or a seal is awaited.
+    std::unique_ptr<Timer> next_look;
     Lifetime lifetime;
   };
   using Connections = std::list<Connection>;
@@ -61,15 +65,19 @@ class Archiver {
 
   void accept(std::unique_ptr<Link> link);
   void on_message(Connections::iterator connection, const SharedBytes& message);
-  // These three are false if the connection is done with.
+  // These four are false if the connection is done with.
   bool greet(Connections::iterator connection, const ArchiverHello& hello);
   bool send_blob(Connections::iterator connection, const ReadBlob& asked);
   bool give_cold_pages(Connection& connection, const ReadColdPages& asked);
+  bool serve_peer(Connection& connection, const ArchiverHello& hello);
   // Null unless that peer may have it.
   const StoredBlob* find_blob_for(const Link& link, const std::string& hash) const;
   void keep_alive(Connection& connection);
   // Once all that the answer rests on is durable.
   void answer(Connection& connection, Bytes encoded);
+
+  void replay(Connection& connection, const AskReplay& asked, bool may_mend);
+  void on_damaged_file(const std::string& file, const Error& error);
 
   AskRoom::Answer room() const;
   AskRoster::Answer roster_of(GuestId succession) const;
@@ -78,9 +86,10 @@ class Archiver {
   bool may_grant(const AskSeal& asked) const;
   AskCaughtUp::Answer check_caught_up(const AskCaughtUp& asked);
   void answer_when_caught_up(Connection& connection, const AskCaughtUp& asked);
-  // Or after a second or two.
-  void answer_when(Connection& connection, const std::function<bool()>& is_time,
+  // Or when the `patience` is over.
+  void answer_when(Connection& connection, Duration patience, const std::function<bool()>& is_time,
                    const std::function<Bytes()>& make_answer);
+  void take_stop(Connection& connection, const StopNotice& stop);
   void seal_when_fed(Connection& connection, const AskSeal& asked);
   AskSeal::Answer seal(const AskSeal& asked);
 
@@ -95,7 +104,9 @@ class Archiver {
   CopyVerifier verifier_;
   FeedServer feeds_;
   ReplayQueue replays_;
+  FileScrubber scrubber_{context_.loop, *store_, std::bind_front(&Archiver::on_damaged_file, this)};
   std::optional<SiteWatcher> site_;
+  std::optional<Refiller> refiller_;
   std::unique_ptr<Listener> listener_;
   Connections connections_;
 };

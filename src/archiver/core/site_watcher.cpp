@@ -31,6 +31,7 @@ SiteWatcher::SiteWatcher(const cluster::Context& context, cluster::ArchiverRecor
                          ArchiveStore& store, Seal seal)
     : context_(context),
       own_key_(keys::kArchivers + self.id),
+      self_(self),
       store_(store),
       seal_(std::move(seal)),
       mirror_(context, keys::kState, std::bind_front(&SiteWatcher::follow, this)),
@@ -50,6 +51,23 @@ bool SiteWatcher::is_registered() const {
   return !site().empty() && mirror_.get(own_key_).value == own_record_;
 }
 
+OwnSet SiteWatcher::own_set() const {
+  OwnSet set{self_.id, self_.set_size};
+  if (!has_current_peers_) return set;
+  for (const Store::Item& item : mirror_.under(keys::kArchivers)) {
+    const auto other = cluster::parse_record<cluster::ArchiverRecord>(item.value.value_or(""));
+    if (!other || other->set != self_.set || other->id == self_.id) continue;
+    set.size = std::max<size_t>(set.size, other->set_size);
+    set.peers.push_back({other->id, other->address});
+  }
+  return set;
+}
+
+bool SiteWatcher::lists(GuestId succession) const {
+  return std::ranges::any_of(
+      guests_, [&](const auto& guest) { return guest.second.succession == succession; });
+}
+
 void SiteWatcher::register_self() {
   register_timer_->set(context_.loop.now() + kRegisterPeriod);
   // The leader's pulse changes several times a second, unless the watch has stalled.
@@ -66,8 +84,11 @@ void SiteWatcher::follow(const std::vector<Store::Item>& changes) {
   bool has_changed = false;
   for (const Store::Item& item : changes) {
     if (item.key == keys::kFormat) {
-      if (const auto format = cluster::parse_record<cluster::FormatRecord>(item.value.value_or("")))
+      if (const auto format =
+              cluster::parse_record<cluster::FormatRecord>(item.value.value_or(""))) {
         context_.check_format(cluster_format_from(format->number));
+        has_current_peers_ = knows_all_messages(Format{format->number});
+      }
     }
     has_changed |= item.key == keys::kSite || cluster::LastingRecords::covers(item.key) ||
                    item.key.starts_with(keys::kSpecs);
@@ -104,19 +125,29 @@ void SiteWatcher::on_fed(const GuestSpec& spec) {
   const SiteRecords::Guest guest{spec.name, succession_of(spec)};
   const SiteRecords* present = nullptr;
   for (const auto& [id, each] : store_.catalog().sites()) {
-    if (std::ranges::count(each.guests, guest) > 0) return;
+    // The stop of its predecessor, which another archiver may know of, must not pass for its own.
+    if (std::ranges::count(each.guests, guest) > 0 && (id != site() || spec.id == guest.succession))
+      return;
     // It may have started again since it last reached etcd.
     if (site().empty() ? !present || each.written > present->written : id == site())
       present = &each;
   }
   if (!present) return;
   WatchProgress progress = WatchProgress::of(*present);
-  if (spec.id <= std::max(progress.last_seen, pulse().last_guest)) return;
+  if (spec.id <= std::max(progress.last_seen, pulse().last_guest) ||
+      std::ranges::count(progress.unseen, spec.id, &WatchProgress::Unseen::id) > 0)
+    return;
   progress.unseen.push_back({spec.id, guest});
   has_unseen_ = true;
   SiteRecords amended = *present;
   std::move(progress).store_in(amended);
   store_.record(std::move(amended));
+}
+
+void SiteWatcher::on_stopped(const StopNotice& stop) {
+  if (stop.revision <= mirror_.revision()) return;
+  unseen_stops_.push_back(stop);
+  record_site();
 }
 
 // This archiver was away while those guests were listed here.
@@ -179,7 +210,9 @@ void SiteWatcher::record_site() {
   WatchProgress progress =
       before == sites.end() ? WatchProgress{} : WatchProgress::of(before->second);
   progress.last_seen = pulse().last_guest;
-  has_unseen_ = !progress.unseen.empty();
+  std::erase_if(unseen_stops_, [&](const auto& stop) { return stop.revision <= now.revision; });
+  progress.stops = unseen_stops_;
+  has_unseen_ = !progress.unseen.empty() || !progress.stops.empty();
   std::move(progress).store_in(now);
   if (before == sites.end() || before->second.records != now.records ||
       before->second.guests != now.guests) {

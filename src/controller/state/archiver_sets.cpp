@@ -96,9 +96,9 @@ std::vector<ArchiverStatus> ArchiverSets::status() const {
   for (const cluster::ArchiverRecord& record : records()) {
     const auto watch = watches_.find({record.id, record.address});
     const auto answer = watch == watches_.end() ? std::nullopt : watch->second.answer();
-    status.push_back(answer
-                         ? ArchiverStatus{record, true, answer->health.guests, answer->health.bytes}
-                         : ArchiverStatus{record});
+    status.push_back(answer ? ArchiverStatus{record, true, answer->health.guests,
+                                             answer->health.bytes, answer->is_refilling}
+                            : ArchiverStatus{record});
   }
   return status;
 }
@@ -190,8 +190,10 @@ void ArchiverSets::tick() {
   std::erase_if(watches_,
                 [&](const auto& watch) { return std::ranges::count(listed, watch.first) == 0; });
   for (const ArchiverAddress& each : listed) {
-    const auto watch = watches_.try_emplace(each, context_.loop, context_.network, each).first;
-    if (archive::knows_all_messages(state_.format())) watch->second.ask_for_room();
+    const bool tells_room = archive::knows_all_messages(state_.format());
+    const auto watch =
+        watches_.try_emplace(each, context_.loop, context_.network, each, tells_room).first;
+    if (tells_room) watch->second.ask_for_room();
   }
 
   assign_sets(known);
