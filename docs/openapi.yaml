@@ -391,6 +391,12 @@ paths:
     parameters: [{name: guest, in: path, required: true, schema: {type: string}}]
     get:
       summary: A ticket for the guest's files, with which `tercet cp` calls a gateway. It lasts a minute.
+      description: Give one parameter, with a path below /data in lower-case hex, and the ticket allows only that. With none it allows all.
+      parameters:
+        - {name: list, in: query, schema: {type: string}}
+        - {name: read, in: query, schema: {type: string}}
+        - {name: write, in: query, schema: {type: string}}
+        - {name: remove, in: query, schema: {type: string}}
       operationId: getFileTicket
       tags: [controller]
       security: [operator: [], tenant: []]
@@ -404,6 +410,12 @@ paths:
     parameters: [{name: id, in: path, required: true, schema: {type: string}}]
     get:
       summary: A ticket for the guest's files, with which `tercet cp` calls a gateway. It lasts a minute.
+      description: Give one parameter, with a path below /data in lower-case hex, and the ticket allows only that. With none it allows all.
+      parameters:
+        - {name: list, in: query, schema: {type: string}}
+        - {name: read, in: query, schema: {type: string}}
+        - {name: write, in: query, schema: {type: string}}
+        - {name: remove, in: query, schema: {type: string}}
       operationId: getHostedFileTicket
       tags: [gateway]
       responses:

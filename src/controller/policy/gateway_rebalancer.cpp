@@ -224,6 +224,10 @@ bool GatewayRebalancer::may_move(const Observation& seen, const Guest& guest,
   const auto found = gateways_.find(to);
   if (found == gateways_.end() || !seen.takes_guests_of(to, guest.tenant())) return false;
   if (may_have_open_calls(guest) && repeats_open_calls(seen, to)) return false;
+  const auto present = seen.gateways.find(guest.assignment().gateway);
+  if (present != seen.gateways.end() &&
+      seen.gateways.at(to).formats.newest < present->second.formats.newest)
+    return false;
   const Gateway& gateway = found->second;
   const auto moved = resting_.find(guest.id());
   return !gateway.is_cut_off && seen.now - gateway.came_at >= timings::kSettlingTime &&
