@@ -6,6 +6,7 @@
 
 #pragma once
 
+#include "archiver/core/refill_terms.h"
 #include "archiver/store/archive_store.h"
 #include "cluster/membership/lasting_records.h"
 #include "cluster/membership/lineage_memory.h"
@@ -22,8 +23,13 @@ class SiteWatcher {
               Seal seal);
 
   bool is_registered() const;
+  // It has no peers while the cluster's format lets an archiver be of an earlier release.
+  OwnSet own_set() const;
+  bool lists(GuestId succession) const;
   // Call it before any of that guest's log is confirmed. See WatchProgress.
   void on_fed(const GuestSpec& spec);
+  // Requires: is_registered().
+  void on_stopped(const StopNotice& stop);
   // The later of this machine's and the leader's.
   WallTime latest_calendar() const;
   std::vector<SiteRecords> former_sites() const;
@@ -50,11 +56,15 @@ class SiteWatcher {
 
   const cluster::Context& context_;
   const std::string own_key_;
+  const cluster::ArchiverRecord self_;
   Bytes own_record_;
+  bool has_current_peers_ = false;
   ArchiveStore& store_;
   const Seal seal_;
   std::map<std::string, ListedGuest> guests_;
   bool has_unseen_ = false;
+  // Not read back from the disk: the next process begins with a listing, perhaps of an older etcd.
+  std::vector<StopNotice> unseen_stops_;
   cluster::Mirror mirror_;
   cluster::LastingRecords lasting_{context_, mirror_};
   cluster::LineageMemory lineages_;
