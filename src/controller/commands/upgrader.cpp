@@ -113,6 +113,14 @@ void Upgrader::start(UpgradeOrder order, Done<GuestStatus> done) {
                });
 }
 
+std::vector<uint64_t> Upgrader::past_orders(GuestId id) const {
+  const Guest* guest = state_.find(id);
+  if (!guest) return {};
+  std::vector<uint64_t> nonces = guest->record.upgrade_nonces;
+  nonces.push_back(checksum(guest->record.upgrade_id));
+  return nonces;
+}
+
 void Upgrader::deliver_module(Place caller) {
   const Guest* guest = state_.find(caller->order.from.id);
   if (!guest || !modules_.are_on_hosts()) return place_order(caller);

@@ -31,6 +31,7 @@ class Upgrader {
 
   // Done once etcd has the outcome.
   void start(UpgradeOrder order, Done<GuestStatus> done);
+  std::vector<uint64_t> past_orders(GuestId id) const;
   // Acts on the guest's latest report.
   void review(GuestId id);
   void tick();

@@ -262,6 +262,10 @@ void Controller::upgrade(UpgradeOrder order, Done<GuestStatus> done) {
   if (takes_command(done)) leader_->upgrader().start(std::move(order), std::move(done));
 }
 
+std::vector<uint64_t> Controller::past_upgrade_orders(GuestId guest) const {
+  return leader_ ? leader_->upgrader().past_orders(guest) : std::vector<uint64_t>();
+}
+
 void Controller::stop(const std::string& name, const std::optional<std::string>& tenant,
                       Done<> done, const Actor& by, const StopTerms& terms) {
   if (takes_command(done)) leader_->commands().stop(name, tenant, std::move(done), by, terms);

@@ -74,6 +74,8 @@ class Controller {
                    const Actor& by = {});
   // Done once the new program has taken over, or the old one goes on.
   void upgrade(UpgradeOrder order, Done<GuestStatus> done);
+  // The checksums of the ids of its last few UpgradeOrders.
+  std::vector<uint64_t> past_upgrade_orders(GuestId guest) const;
   // Done once the guest can confirm nothing more, and is deleted. It is refused if the guest may
   // serve on, cut off. With a `tenant`, another's guest is not found.
   void stop(const std::string& name, const std::optional<std::string>& tenant, Done<> done,

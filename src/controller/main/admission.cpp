@@ -369,7 +369,8 @@ Outcome<Deployment> admit(ByteView body, const Applicant& applicant,
 }
 
 Outcome<UpgradeOrder> admit_upgrade(ByteView body, const Applicant& applicant,
-                                    const GuestSpec& guest) {
+                                    const GuestSpec& guest,
+                                    const std::vector<uint64_t>& past_orders) {
   using Kind = Refusal::Kind;
   constexpr size_t kLongestId = 64;
   api::UpgradeRequest asked;
@@ -380,6 +381,12 @@ Outcome<UpgradeOrder> admit_upgrade(ByteView body, const Applicant& applicant,
   if (asked.id.size() > kLongestId)
     return refuse(Kind::kInvalid, "id: {} bytes at most", kLongestId);
   TERCET_TRY(limit_tenants_calls(*next, guest.allowed_calls, applicant));
+  std::vector<std::string> labels;
+  std::ranges::transform(guest.secrets.value, std::back_inserter(labels), &GuestSecret::label);
+  const Result<> held = check_unset_are_held(asked.partners, labels, next->allowed_calls);
+  const bool is_repeat =
+      !asked.id.empty() && std::ranges::count(past_orders, checksum(asked.id)) > 0;
+  if (!held && !is_repeat) return refuse(Kind::kInvalid, "{}", held.error().message);
 
   Result<Bytes> wasm = module_in(module);
   if (!wasm) return refuse(Kind::kInvalid, "{}", wasm.error().message);

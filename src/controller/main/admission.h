@@ -33,8 +33,10 @@ Result<Timing> paced(Timing timing, const api::Pacing& pacing);
 // For a restore, `origin` is the state that the backup holds.
 Outcome<Deployment> admit(ByteView body, const Applicant& applicant,
                           std::shared_ptr<const Bytes> origin = nullptr);
-// The same for an upgrade of this guest, which the applicant may manage.
+// The same for an upgrade of this guest, which the applicant may manage. `past_orders` are as
+// Controller::past_upgrade_orders() gave them with `guest`.
 Outcome<UpgradeOrder> admit_upgrade(ByteView body, const Applicant& applicant,
-                                    const GuestSpec& guest);
+                                    const GuestSpec& guest,
+                                    const std::vector<uint64_t>& past_orders);
 
 }  // namespace tercet::controller

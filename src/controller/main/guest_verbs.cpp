@@ -142,17 +142,20 @@ void GuestVerbs::upgrade(const node::Exchange& exchange) {
   Outcome<GuestStatus> guest = api_.find_guest_with_env(exchange);
   if (!guest) return api_.refuse(exchange, guest.error());
   if (!lets_in(exchange)) return;
-  admissions_.add(
-      exchange.tenant, exchange.body.size(),
-      [this, exchange, spec = std::move(guest->spec)] { check_and_upgrade(exchange, spec); });
+  const std::vector<uint64_t> past = controller_.past_upgrade_orders(guest->spec.id);
+  admissions_.add(exchange.tenant, exchange.body.size(),
+                  [this, exchange, past, spec = std::move(guest->spec)] {
+                    check_and_upgrade(exchange, spec, past);
+                  });
 }
 
 // The answer needs no pacing: it follows an output of the guest, which has left on the schedule.
-void GuestVerbs::check_and_upgrade(const node::Exchange& exchange, const GuestSpec& guest) {
+void GuestVerbs::check_and_upgrade(const node::Exchange& exchange, const GuestSpec& guest,
+                                   const std::vector<uint64_t>& past_orders) {
   offload(
       node_.loop(), Lane::kBulk,
-      [body = exchange.body, applicant = Applicant{exchange.tenant, rules_}, guest] {
-        return admit_upgrade(body.view(), applicant, guest);
+      [body = exchange.body, applicant = Applicant{exchange.tenant, rules_}, guest, past_orders] {
+        return admit_upgrade(body.view(), applicant, guest, past_orders);
       },
       [this,
        exchange =

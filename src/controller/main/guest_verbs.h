@@ -28,7 +28,8 @@ class GuestVerbs {
   void back_up(const node::Exchange& exchange);
   size_t largest_upload(const node::Exchange& exchange) const;
   void upgrade(const node::Exchange& exchange);
-  void check_and_upgrade(const node::Exchange& exchange, const GuestSpec& guest);
+  void check_and_upgrade(const node::Exchange& exchange, const GuestSpec& guest,
+                         const std::vector<uint64_t>& past_orders);
 
   ManagementApi& api_;
   node::Node& node_ = api_.node();
