@@ -18,8 +18,13 @@ A run that has ended, with a recorded stop, proves nothing either: the archiver 
 So an archiver vouches only for the longest of so many witnesses that every quorum has one. Until then it keeps a mere copy, which needs `--force`.
 The successor of a replaced archiver then writes a new roster with itself in it, since no gateway will.
 
+## A set of one
+
+It has nobody to ask, and is the default of `tercet up`. A second copy of each file would halve its disk, so the scrubber writes parity instead: see `archiver/store/parity_file.h`. A file has none until its first scrub, and cold pages have none.
+
 ## What it leaves
 
 - A new kind of record would keep an archiver from going back to the last release, so nothing is refilled before format 5.
+- A running guest's feed refills an archiver from the present on, so its earlier history, for `--until`, does not come back.
 - A copy keeps its age. Otherwise two archivers would hand an expired guest to each other for ever.
 - If each archiver's log of one guest rots within one round of scrubbing, none has a sound one to give.

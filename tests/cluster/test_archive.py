@@ -160,6 +160,7 @@ class Archive(ShopTest):
         [module] = (cluster.folder / "archive" / "a1").glob("blob-*")
         content = bytearray(module.read_bytes())
         content[100] ^= 1
+        content[-100] ^= 1  # Parity would mend one.
         module.write_bytes(content)
         self.assertRefused(cluster.run("restore", "shop", "--from-archive", check=False), module.name, "damaged")
 

@@ -1,5 +1,6 @@
 """The archivers of a set keep each other's copies of stopped guests whole."""
 
+import os
 import shutil
 
 from harness import wait_until
@@ -87,6 +88,23 @@ class Rot(RefillTest):
         for archiver, pattern in (("a1", "blob-*"), ("a2", "blob-*"), ("a3", "entries-*")):
             flip_a_bit(next(self.archive_of(archiver).glob(pattern)))
         self.assertRestores(1)
+
+    def test_a_lone_archiver_mends_its_files_by_their_parity(self):
+        self.start(hosts=3, archivers=1)
+        self.stop_till()
+        self.launch("a1", flags=["--close-every=1s"])
+        self.await_catalogs("a1", 1)
+        self.launch("a1")
+        folder = self.archive_of("a1")
+        module, log = next(folder.glob("blob-*")), next(folder.glob("entries-*"))
+        for parity in (folder / f"parity-{file.name}" for file in (module, log)):
+            wait_until("it has parity", lambda file=parity: file.exists() and file.stat().st_size)
+        flip_a_bit(log)
+        os.truncate(module, module.stat().st_size - 9)
+        self.assertRestores(1)
+        self.cluster.run("stop", "till", "--yes")
+        self.launch("a1", flags=["--keep-stopped=0s"])
+        self.assertEqual(list(folder.glob("parity-entries-*")), [])
 
 
 class Scrubbing(RefillTest):

@@ -27,7 +27,8 @@ class RotInTheOnlyArchive(LargeLedgerTest):
         self.assertTrue(files)
         for path in files:
             with path.open("r+b") as file:
-                os.pwrite(file.fileno(), b"rot", path.stat().st_size // 2)
+                for part in (2, 4):  # Parity would mend one.
+                    os.pwrite(file.fileno(), b"rot", path.stat().st_size // part)
 
     def insist_on(self, *command):
         def is_done():

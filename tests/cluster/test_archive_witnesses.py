@@ -70,6 +70,7 @@ class DamagedModules(SiteTest):
         cluster.run("stop", "earlier", "--yes")
         [rotten] = self.archive_of("a1").glob("blob-*")
         flip_a_bit(rotten)
+        flip_a_bit(rotten, 100)  # Parity would mend one.
         cluster.deploy("till", "payments", "--archive=all")
         wait_until("it has another", lambda: any(
             file != rotten and not file.suffix for file in self.archive_of("a1").glob("blob-*")))

@@ -1,9 +1,10 @@
 """Open bugs of the archive."""
 
+import shutil
 import time
 
 from fake_s3 import BucketTest
-from harness import fresh_key, request
+from harness import fresh_key, request, wait_until
 from open_bugs import demand, open_bug
 from sites import SiteTest
 from tills import PAYMENT
@@ -19,6 +20,55 @@ class Outages(SiteTest):
             status = request("POST", url + "/transfer", PAYMENT, fresh_key()).status
             time.sleep(pause)
         demand(status == 503, f"with the archive 3 s behind, a payment got {status}")
+
+
+class Witnesses(SiteTest):
+    @open_bug
+    def test_a_replaced_archiver_is_no_witness_beside_one_that_missed_its_replacement(self):
+        cluster = self.start(hosts=3, archivers=6)
+        self.forget("a4", "a5", "a6")
+        self.launch("a1", "a2", "a3", flags=["--set=one"])
+        cluster.deploy("till", "payments", "--archive=all")
+        self.await_archived()
+        self.end("a1")
+        self.forget("a3")
+        self.launch("a4", flags=["--set=one"])
+        self.pay()
+        self.lose_site()
+        self.open_new_site()
+        self.launch("a1", "a3", flags=["--set=one"])
+        demand(self.restore().returncode != 0 or self.pay() == 2, "the continuation lacks its payment")
+
+
+class Histories(SiteTest):
+    @open_bug
+    def test_a_running_guests_history_outlasts_disks_that_are_emptied_in_turn(self):
+        self.start(hosts=3, archivers=3).deploy("till", "payments", "--retention-hours=1")
+        self.pay()
+        moment = int(time.time()) + 1
+        wait_until("the moment is past", lambda: time.time() > moment + 1)
+        self.cluster.run("restore", "till", "--from-archive", "--replace")  # No gateway has that log now.
+        for archiver in ("a1", "a2", "a3"):
+            self.await_archived()
+            self.end(archiver)
+            shutil.rmtree(self.archive_of(archiver))
+            self.launch(archiver)
+            wait_until("it has a snapshot", lambda: any(self.archive_of(archiver).glob("snapshot-*")))
+        restored = self.restore("--replace", time.strftime("--until=%Y-%m-%dT%H:%M:%SZ", time.gmtime(moment)))
+        demand(restored.returncode == 0, restored.stderr)
+
+
+class FullDisks(SiteTest):
+    @open_bug
+    def test_a_planned_move_ends_or_is_refused_whole_if_only_the_reserve_is_free(self):
+        cluster = self.start(hosts=3, archivers=1)
+        cluster.deploy("till")
+        self.await_archived()
+        (self.archive_of("a1") / "ballast").write_bytes(bytes(59 << 20))
+        self.launch("a1", preload="small_disk")
+        if cluster.run("stop", "till", "--yes", "--backup", cluster.folder / "move", check=False).returncode == 0:
+            restored = cluster.run("restore", "till", cluster.folder / "move", "--continue", check=False)
+            demand(restored.returncode == 0, restored.stderr)
 
 
 class CopiesInS3(BucketTest):

@@ -186,7 +186,8 @@ bool Archiver::serve_peer(Connection& connection, const ArchiverHello& hello) {
 
 // The scrubber may not yet have come to the file that fails a replay.
 void Archiver::replay(Connection& connection, const AskReplay& asked, bool may_mend) {
-  const auto on_replayed = [this, &connection, asked, may_mend](const AskReplay::Answer& replayed) {
+  const auto on_replayed = [this, &connection, asked, may_mend,
+                            mends = scrubber_.count_mends()](const AskReplay::Answer& replayed) {
     const auto send = [this, &connection, replayed] {
       connection.patience->set(context_.loop.now() + kSilentAskerLimit);
       connection.heartbeat.reset();
@@ -198,7 +199,8 @@ void Archiver::replay(Connection& connection, const AskReplay& asked, bool may_m
       refiller_->is_damaged(asked.succession) ? send()
                                               : replay(connection, asked, /*may_mend=*/false);
     });
-    scrubber_.scrub_now(id, connection.lifetime.guard([this, id, send, try_again] {
+    scrubber_.scrub_now(id, connection.lifetime.guard([this, id, send, try_again, mends] {
+      if (scrubber_.count_mends() > mends) return try_again();
       refiller_->is_damaged(id) ? refiller_->after_next_round(try_again) : send();
     }));
   };

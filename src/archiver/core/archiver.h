@@ -26,6 +26,7 @@ class Archiver {
     ReplayQueue::Replay replay = replay_in_this_process;
     size_t replays_at_once = 2;
     cold::CacheLimits cold_cache;
+    bool keeps_parity = false;  // For want of others in its set.
     // See AskRoom.
     std::function<uint64_t()> spare_bytes = [] { return UINT64_MAX; };
     // S3 has every catalog that was written before this time. Null without S3.
@@ -104,7 +105,8 @@ class Archiver {
   CopyVerifier verifier_;
   FeedServer feeds_;
   ReplayQueue replays_;
-  FileScrubber scrubber_{context_.loop, *store_, std::bind_front(&Archiver::on_damaged_file, this)};
+  FileScrubber scrubber_{context_.loop, *store_, options_.keeps_parity,
+                         std::bind_front(&Archiver::on_damaged_file, this)};
   std::optional<SiteWatcher> site_;
   std::optional<Refiller> refiller_;
   std::unique_ptr<Listener> listener_;

@@ -1,12 +1,33 @@
 #include "archiver/core/file_scrubber.h"
 
+#include "archiver/store/parity_file.h"
 #include "common/runtime/offload.h"
 
 namespace tercet::archive {
+namespace {
 
-FileScrubber::FileScrubber(Loop& loop, ArchiveStore& store, OnDamage on_damage)
+struct ScrubbedFile {
+  Result<> as_found;
+  bool is_mended = false;
+};
+
+// Blocks.
+ScrubbedFile scrub_file(Disk& disk, const Secret& key, const std::string& file, bool keeps_parity) {
+  ScrubbedFile scrubbed{verify_sealed_file(disk, key, file)};
+  if (keeps_parity && scrubbed.as_found) {
+    std::ignore = write_parity_if_missing(disk, key, file);  // The next round tries again.
+  } else if (keeps_parity) {
+    scrubbed.is_mended = mend_by_parity(disk, key, file).has_value();
+  }
+  return scrubbed;
+}
+
+}  // namespace
+
+FileScrubber::FileScrubber(Loop& loop, ArchiveStore& store, bool keeps_parity, OnDamage on_damage)
     : loop_(loop),
       store_(store),
+      keeps_parity_(keeps_parity),
       on_damage_(std::move(on_damage)),
       pace_(
           loop, std::bind_front(&FileScrubber::list_steps, this),
@@ -52,15 +73,18 @@ void FileScrubber::scrub(const std::string& file, Task done) {
   if (!store_.keeps(file)) return loop_.defer(lifetime_.guard(std::move(done)));
   offload(
       loop_, Lane::kBulk,
-      [&disk = store_.disk(), key = store_.key(), file] {
-        return verify_sealed_file(disk, key, file);
+      [&disk = store_.disk(), key = store_.key(), file, keeps_parity = keeps_parity_] {
+        return scrub_file(disk, key, file, keeps_parity);
       },
       lifetime_.guard([this, file, done = std::move(done),
-                       may_be_unwritten = store_.is_closing()](const Result<>& sound) {
-        if (sound) {
+                       may_be_unwritten = store_.is_closing()](const ScrubbedFile& scrubbed) {
+        const Result<>& sound = scrubbed.as_found;
+        if (!store_.keeps(file)) {
+          store_.discard({file, parity_file_of(file)});  // To open them has made them anew.
+        } else if (sound || scrubbed.is_mended) {
           damaged_.erase(file);
-        } else if (!store_.keeps(file)) {
-          store_.discard({file});  // To open it has made it anew.
+          mends_ += scrubbed.is_mended;
+          if (!sound) on_damage_(file, {sound.error().message + ". Its parity has mended it"});
         } else if (may_be_unwritten) {
           return store_.when_closed(lifetime_.guard([this, file, done] { scrub(file, done); }));
         } else {

@@ -1,5 +1,5 @@
 // Rereads an archiver's closed files, round after round, so that rot is found while another node
-// still has a sound copy. It mends nothing itself. ColdArchive does the same for cold pages.
+// still has a sound copy. ColdArchive does the same for cold pages.
 
 #pragma once
 
@@ -13,13 +13,15 @@ class FileScrubber {
   // Called in every round, until the file is sound or the catalog has dropped it.
   using OnDamage = std::function<void(const std::string& file, const Error& error)>;
 
-  FileScrubber(Loop& loop, ArchiveStore& store, OnDamage on_damage);
+  // If it `keeps_parity`, it mends what it can by that.
+  FileScrubber(Loop& loop, ArchiveStore& store, bool keeps_parity, OnDamage on_damage);
 
   // Reads the succession's files and modules at full speed.
   void scrub_now(GuestId succession, Task done);
   bool is_damaged(const std::string& file) const { return damaged_.contains(file); }
   bool is_damaged(const LogRun& run) const;
   bool has_damaged_module(const Succession& succession) const;
+  uint64_t count_mends() const { return mends_; }
   void on_rewritten(const std::string& file) { damaged_.erase(file); }
 
  private:
@@ -29,7 +31,9 @@ class FileScrubber {
 
   Loop& loop_;
   ArchiveStore& store_;
+  const bool keeps_parity_;
   const OnDamage on_damage_;
+  uint64_t mends_ = 0;
   std::set<std::string> damaged_;
   host::DiskScrubber pace_;
   Lifetime lifetime_;

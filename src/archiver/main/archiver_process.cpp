@@ -50,6 +50,7 @@ class ArchiverRole final : public node::NodeRole {
                               .replays_at_once = replays_at_once(),
                               .spare_bytes = std::bind_front(spare_bytes_in, options_.data_dir),
                               .advertise = std::bind_front(&node::Node::advertised, &node_)};
+    options.keeps_parity = options_.set_size == 1;
     options.store.on_failure = [this](const Error& error) {
       node_.give_up({fmt::format("the disk failed: {}. Mend it, then restart", error.message)});
     };

@@ -1,5 +1,6 @@
 #include "archiver/store/archive_store.h"
 
+#include "archiver/store/parity_file.h"
 #include "common/base/codec.h"
 #include "common/base/probe.h"
 #include "common/runtime/offload.h"
@@ -119,6 +120,7 @@ Result<> ArchiveStore::make_room(const std::vector<std::string>& names) {
   if (named.size() < files_before) when_closed([] {});
   for (const std::string& name : names) {
     if (!is_closed_file(name) || named.contains(name)) continue;
+    TERCET_TRY(disk_.remove(parity_file_of(name)));
     // A removal alone frees the blocks only by and by.
     TERCET_TRY(disk_.open(name).and_then([](const auto& file) { return file->truncate(0); }));
     TERCET_TRY(disk_.remove(name));
@@ -236,7 +238,10 @@ void ArchiveStore::close_files() {
       [&disk = disk_, key = key_, closing = std::move(closing), unneeded = std::move(unneeded),
        last_block = last_block_, catalog = catalog_.print()]() mutable -> Result<> {
         TERCET_TRY(write_closing(disk, key, std::exchange(closing, {}), last_block, catalog));
-        for (const std::string& name : unneeded) TERCET_TRY(disk.remove(name));
+        for (const std::string& name : unneeded) {
+          TERCET_TRY(disk.remove(parity_file_of(name)));
+          TERCET_TRY(disk.remove(name));
+        }
         return {};
       },
       lifetime_.guard([this, covered = last_segment_,
