@@ -26,5 +26,5 @@ It has nobody to ask, and is the default of `tercet up`. A second copy of each f
 
 - A new kind of record would keep an archiver from going back to the last release, so nothing is refilled before format 5.
 - A running guest's feed refills an archiver from the present on, so its earlier history, for `--until`, does not come back.
-- A copy keeps its age. Otherwise two archivers would hand an expired guest to each other for ever.
+- A copy keeps its age, and none is made in its last two minutes. At first only the age was kept. But that grows with each catalog, so two archivers could hand an expired guest to each other for ever.
 - If each archiver's log of one guest rots within one round of scrubbing, none has a sound one to give.

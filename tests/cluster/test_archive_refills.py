@@ -68,6 +68,17 @@ class EmptyDisks(RefillTest):
             self.restart(new, flags=["--set=one"])
         self.assertRestores(1)
 
+    def test_a_guest_that_has_expired_is_not_fetched_back(self):
+        self.start(hosts=3, archivers=3)
+        self.stop_till()
+        flags = ["--close-every=1s", "--keep-stopped=1s"]
+        self.launch("a1", flags=flags)
+        wait_until("it has expired", lambda: self.cluster.status()["archivers"][0]["guests"] == 0)
+        self.end("a1")
+        self.log_of("a1").write_text("")
+        self.restart("a1", flags)
+        self.assertNotIn("fetched", self.log_of("a1").read_text())
+
     def test_a_roll_waits_for_an_archiver_that_cannot_hear_the_others(self):
         cluster = self.start(hosts=3, archivers=3, machines=3)
         self.stop_till()

@@ -81,7 +81,6 @@ Result<std::unique_ptr<Archiver>> Archiver::open(cluster::Context context,
       *made.site_,
       made.feeds_,
       made.options_.spare_bytes,
-      made.options_.store.keep_stopped,
       made.context_.log});
   return archiver;
 }

@@ -101,9 +101,11 @@ void Refiller::plan(const ArchiverPoll::Answers<AskUnlisted>& answers) {
   for (const auto& [peer, copies] : answers) {
     for (const CopySummary& copy : copies) jobs_[copy.succession].copies.push_back({peer, copy});
   }
+  // Ages grow only with each catalog. So archivers would hand a guest back and forth for ever, if
+  // they fetched one that their next catalog drops.
   std::erase_if(jobs_, [this](const auto& job) {
     return std::ranges::none_of(job.second.copies, [this](const PeerCopy& each) {
-      return each.copy.is_stopped && each.copy.stopped_for < parts_.keep_stopped;
+      return each.copy.is_stopped && !parts_.store.expires_soon(each.copy.stopped_for);
     });
   });
   for (auto& [id, job] : jobs_) {

@@ -20,7 +20,6 @@ class Refiller {
     const SiteWatcher& site;
     const FeedServer& feeds;
     std::function<uint64_t()> spare_bytes;
-    Duration keep_stopped;
     std::function<void(const std::string&)> log;
   };
 

@@ -45,6 +45,9 @@ class ArchiveStore {
   // Later, once all that has been recorded is in closed files.
   void when_closed(Task task);
   bool is_closing() const { return is_closing_; }
+  bool expires_soon(Duration stopped_for) const {
+    return stopped_for + 2 * options_.journal_age >= options_.keep_stopped;
+  }
   // Whether that closed file has been recorded, and is not yet to be deleted.
   bool keeps(const std::string& file) const { return recorded_files_.contains(file); }
   // Deletes those that it does not keep. That takes no time: their blocks are freed later.
