@@ -120,7 +120,7 @@ Result<> ArchiveStore::make_room(const std::vector<std::string>& names) {
   if (named.size() < files_before) when_closed([] {});
   for (const std::string& name : names) {
     if (!is_closed_file(name) || named.contains(name)) continue;
-    TERCET_TRY(disk_.remove(parity_file_of(name)));
+    std::ignore = disk_.remove(parity_file_of(name));  // It may have none.
     // A removal alone frees the blocks only by and by.
     TERCET_TRY(disk_.open(name).and_then([](const auto& file) { return file->truncate(0); }));
     TERCET_TRY(disk_.remove(name));
@@ -239,7 +239,7 @@ void ArchiveStore::close_files() {
        last_block = last_block_, catalog = catalog_.print()]() mutable -> Result<> {
         TERCET_TRY(write_closing(disk, key, std::exchange(closing, {}), last_block, catalog));
         for (const std::string& name : unneeded) {
-          TERCET_TRY(disk.remove(parity_file_of(name)));
+          std::ignore = disk.remove(parity_file_of(name));
           TERCET_TRY(disk.remove(name));
         }
         return {};
