@@ -1133,7 +1133,7 @@ components:
         restart_on_crash: {type: [boolean, "null"]}
         listen: {type: [boolean, "null"]}
         force: {type: boolean, default: false, description: The old program is given no time to finish or to save.}
-        discard_memory: {type: boolean, default: false, description: "Restart it though it has served, and has neither saved nor stored anything."}
+        discard_memory: {type: boolean, default: false, description: "Restart it though it has not saved, or has unmarked work left at the time limit."}
         done_at: {type: string, enum: [block, look, exit], default: block, description: What ends a step for a program that does not say.}
         time_limit_s: {type: [number, "null"], minimum: 1, maximum: 120, description: "To finish, and again to save and start. Otherwise 5 and 10."}
 

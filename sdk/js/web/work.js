@@ -10,6 +10,7 @@ let pending = 0;
 export const saving = { isWished: false, hasBegun: false };
 
 // Its result would come to the new program, which would drop it.
+/** @param {string} method */
 export function refuseUpgradeIfJobCalls(method) {
   if (!saving.hasBegun || isInWork || method === "GET" || method === "HEAD") return;
   reportError(new Error("A job made a call while the program saved. Have save() end the jobs first"));
@@ -17,6 +18,7 @@ export function refuseUpgradeIfJobCalls(method) {
 }
 
 // Before the code that an event runs. It holds for the promises that this settles too.
+/** @param {boolean} isWork */
 export function enterTask(isWork) {
   isInWork = isWork;
 }
@@ -27,6 +29,7 @@ export function beginWait(isAwaited = true) {
   return isInWork;
 }
 
+/** @param {boolean} isWork */
 export function endWait(isWork) {
   if (isWork && --pending === 0) native.reportWork(false);
 }
