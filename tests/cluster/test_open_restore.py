@@ -34,14 +34,3 @@ class Restores(SourceTest, LargeLedgerTest):
         if self.start(hosts=3).run("restore", "shop", file, "--continue", check=False).returncode == 0:
             request("POST", self.cluster.guest("shop")["url"] + "/charge", {"card": 1, "amount": 5}, key)
         demand(self.bank.arrivals == [1], f"the card was charged {len(self.bank.arrivals)} times")
-
-    @open_bug
-    def test_a_stop_while_no_archiver_reaches_etcd_outlasts_the_site(self):
-        cluster = self.start(hosts=3, archivers=1)
-        cluster.deploy("till")
-        self.await_archived()
-        self.cut_from_etcd("a1")
-        cluster.run("stop", "till", "--yes")
-        self.lose_site()
-        cluster.run("restore", "--site")
-        demand(not self.names(), "the stopped guest serves again")

@@ -156,6 +156,16 @@ class Sites(ChoiceTest):
         cluster.run("restore", "vault", "--from-archive")
         wait_until("strangers are denied", lambda: request("GET", url.replace("till", "nobody") + "/").status == 404)
 
+    def test_a_stop_while_no_archiver_reaches_etcd_outlasts_the_site(self):
+        cluster = self.start(hosts=3, archivers=1)
+        cluster.deploy("till")
+        self.await_archived()
+        self.cut_from_etcd("a1")
+        cluster.run("stop", "till", "--yes")
+        self.lose_site()
+        cluster.run("restore", "--site")
+        self.assertEqual(self.names(), [])
+
     def test_a_guest_that_archivers_know_only_by_its_feed_comes_back(self):
         cluster = self.start(hosts=7, archivers=3)
         cluster.deploy("earlier")

@@ -189,8 +189,8 @@ foreach(story two-gateways-cut-from-the-hosts start-on-a-cut-gateway gateway-cut
 endforeach()
 add_test(NAME sim.zone-lost-with-little-cpu
          COMMAND simulate --story zone-lost-with-little-cpu --seeds 2)
-foreach(story rival-commands
-              site-lost fork-reviewed original-cut-off restores-race stop-and-restore one-archiver-lost archive-rots
+add_test(NAME sim.rival-commands COMMAND simulate --story rival-commands --seeds 100)
+foreach(story site-lost fork-reviewed original-cut-off restores-race stop-and-restore one-archiver-lost archive-rots
               archive-rots-before-a-stop replacement-disturbed stop-meets-a-new-gateway)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 50)
 endforeach()
