@@ -45,7 +45,7 @@ bool can_take_more(const GatewayForecast& forecast, const std::vector<GatewayId>
          });
 }
 
-// Of the sound gateways, only those of the newest release, which has the fewest bugs. Among those,
+// Of the sound gateways, only those of the newest release, unless they are busy. Among those,
 // first as few neighbours of other tenants as the loads allow: see placement/tenant_rules.h. Then
 // the lightest, or one that is nearly as light and has more neighbours of the guest's own tenant:
 // guests that share a host and a gateway share their frames. Gateways are weighed as the rebalancer
@@ -69,7 +69,11 @@ std::optional<GatewayId> choose_among(const Observation& seen, const GatewayFore
   if (!std::ranges::all_of(candidates, is_starved)) std::erase_if(candidates, is_starved);
   const auto format_of = [&](const GatewayId& id) { return seen.gateways.at(id).formats.newest; };
   const uint8_t newest = format_of(std::ranges::max(candidates, {}, format_of));
-  std::erase_if(candidates, [&](const GatewayId& id) { return format_of(id) < newest; });
+  const auto is_old = [&](const GatewayId& id) { return format_of(id) < newest; };
+  const auto is_old_or_busy = [&](const GatewayId& id) {
+    return is_old(id) || !is_far_from_busy(forecast.load_of(id).requests);
+  };
+  if (!std::ranges::all_of(candidates, is_old_or_busy)) std::erase_if(candidates, is_old);
   const std::vector<GatewayId> gateways = keep_off_seats(seen, candidates, seats);
   const GatewayShare share(forecast.load_of(candidates), candidates.size());
   const auto weight = [&](const GatewayId& id) { return share.weigh(forecast.load_of(id)); };
