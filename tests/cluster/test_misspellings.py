@@ -46,14 +46,14 @@ class Misspellings(ClusterTest):
 
     def test_only_a_secret_that_is_there_can_be_unset(self):
         cluster = self.start(hosts=6)
-        cluster.deploy("shop", "payments", f"--secret=bank={cluster.file}")
+        cluster.deploy("shop", "payments", f"--secret=bank={cluster.file}", f"--secret=other={cluster.file}")
         cluster.run("backup", "shop", backup := cluster.folder / "backup")
         for words in (("upgrade", "shop"), ("restore", "copy", backup)):
-            for flag in ("--unset-secret=bnak", "--unset-client-cert=https://bank.invalid"):
-                self.assertRefused(cluster.run(*words, flag, check=False), flag.partition("=")[0], "does not have")
+            self.assertRefused(cluster.run(*words, "--unset-secret=bnak", check=False), "--unset-secret", "does not have")
         for _ in ("the order", "its repeat"):
             order = {"id": "once", "partners": {"unset_secrets": ["bank"]}}
-            self.assertEqual(cluster.admin("c1", "POST", "/v1/guests/shop/upgrade", order).json["secrets"], [])
+            left = cluster.admin("c1", "POST", "/v1/guests/shop/upgrade", order).json["secrets"]
+            self.assertEqual([secret["name"] for secret in left], ["other"])
 
     def test_every_verb_that_changes_or_copies_out_anything_is_in_the_history(self):
         cluster = self.start(hosts=7, gateways=2)

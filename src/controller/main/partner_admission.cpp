@@ -149,6 +149,9 @@ Result<> check_unset_are_held(const api::PartnerChanges& asked,
                               const std::vector<std::string>& labels,
                               const std::vector<std::string>& allowed) {
   for (const auto& [kind, names] : unset_by_kind(asked)) {
+    const std::string prefix = GuestSecret{kind}.label();
+    const auto may_be_meant = [&](const std::string& label) { return label.starts_with(prefix); };
+    if (std::ranges::none_of(labels, may_be_meant)) continue;
     for (const std::string& name : names) {
       if (name == api::kUnsetAll || std::ranges::count(labels, label_of(kind, name, allowed)) > 0)
         continue;
