@@ -33,11 +33,11 @@ class Manifest(ClusterTest):
         self.assertEqual([self.ask(f"/env/{name}").body for name in ("MODE", "LIMIT", "NOTE")],
                          [b"test", b"5", b"a\nb"])
         self.ask("/stored")
-        self.write("protect = false", "mips = 300", "restart-on-crash = true", 'env.MODE = "live"')
-        self.assertIn("line 3: protect stays", self.command("upgrade").stderr)
+        self.write("protect = false", "mips = 300", 'env.MODE = "live"')
+        self.assertIn("line 3: protect stays", self.command("upgrade", "--discard-memory").stderr)
         self.assertEqual(self.ask("/env/MODE").body, b"live")
         self.assertEqual(self.cluster.report("usage", "shop")["mips"], 300)
-        self.command("upgrade", "--unset-env=MODE")
+        self.command("upgrade", "--unset-env=MODE", "--discard-memory")
         self.assertEqual(self.ask("/env/MODE").status, 404)
 
     def test_paths_are_relative_to_a_manifest_that_windows_saved(self):

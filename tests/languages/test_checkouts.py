@@ -18,7 +18,7 @@ class Rust(ClusterTest):
         self.issuer = self.enterContext(Outside(is_held=self.note))
         self.pool = self.enterContext(concurrent.futures.ThreadPoolExecutor(20))
         self.url = self.cluster.report(
-            "deploy", "shop", BUILD / "languages" / f"{self.GUEST}.wasm", *self.FLAGS, "--restart-on-crash",
+            "deploy", "shop", BUILD / "languages" / f"{self.GUEST}.wasm", *self.FLAGS,
             f"--env=ISSUER_URL={self.issuer.origin}/ask?x=1", "--allow-call", self.issuer.origin)["url"]
         self.addCleanup(self.cluster.run, "stop", "shop", "--yes")
 
@@ -44,7 +44,7 @@ class Rust(ClusterTest):
 
     def test_no_charge_is_lost_or_doubled_by_upgrades_in_their_midst(self):
         upgrades = self.pool.submit(
-            lambda: [self.cluster.run("upgrade", "shop", f"--env=RELEASE={n}") for n in range(3)])
+            lambda: [self.cluster.run("upgrade", "shop", "--discard-memory", f"--env=RELEASE={n}") for n in range(3)])
         charged = 0
         while not upgrades.done():
             for status, _ in self.pool.map(self.charge, [1] * 10, [1] * 10):
@@ -55,7 +55,7 @@ class Rust(ClusterTest):
 
     def test_the_old_program_goes_on_when_the_new_one_cannot_start(self):
         self.charge(1, 40)
-        failed = self.cluster.run("upgrade", "shop", BUILD / "guests/payments.wasm",
+        failed = self.cluster.run("upgrade", "shop", "--discard-memory", BUILD / "guests/payments.wasm",
                                   "--env=ACCOUNTS=none", "--no-listen", check=False)
         self.assertRefused(failed, "the new program exited with status 1")
         self.charge(1, 2)

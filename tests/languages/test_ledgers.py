@@ -43,13 +43,13 @@ class Ledgers(ClusterTest):
         for name in ("ledger", "model"):
             cluster.run("stop", name, "--yes")
 
-        self.load = Load(cluster, ["h1,h2,h3"], "--env=ACCOUNTS=50", "--restart-on-crash", *flags, module=module,
-                         rate=150, bench_flags=["--bodies=500"])
+        self.load = Load(cluster, ["h1,h2,h3"], "--env=ACCOUNTS=50", *flags, module=module, rate=150,
+                         bench_flags=["--bodies=500"])
         self.addCleanup(self.load.close)
         self.load.await_replies()
         cluster.kill("h1")
         self.load.await_replies()
-        cluster.run("upgrade", "load-1", "--env=RELEASE=2")
+        cluster.run("upgrade", "load-1", "--env=RELEASE=2", "--discard-memory")
         self.load.await_replies()
         # From here on the vote needs the replica that was built from a snapshot.
         cluster.await_whole()
@@ -77,7 +77,7 @@ class Ledgers(ClusterTest):
         self.check("ledger-rust")
 
     def test_sqlite(self):
-        self.check("ledger-sqlite")
+        self.check("ledger-sqlite", "--restart-on-crash")
 
     def test_hono(self):
         self.check("ledger-hono")

@@ -69,13 +69,13 @@ class Tellers(TellerScene):
         self.assertIn(b"No payment is lost", report.result().body)
 
     def test_an_upgrade_does_not_drop_the_result_of_a_charge_that_follows_a_reply(self):
-        self.serve("teller-go", "--restart-on-crash")
+        self.serve("teller-go")
         self.ask("/book")
         self.ask("/settle")
         wait_until("the bank is asked", lambda: self.charges)
         self.assertRefused(self.upgrade("--time-limit=1s", check=False), "did not finish")
         self.bank.answering.set()
-        self.upgrade("--time-limit=60s")
+        self.upgrade("--time-limit=60s", "--discard-memory")
         self.assertEqual((len(self.charges), self.ask("/booked").body), (2, b"++"))
 
     def test_a_save_in_go_does_not_drop_the_result_of_a_charge(self):
@@ -88,21 +88,21 @@ class Tellers(TellerScene):
         wait_until("it is booked", lambda: self.ask("/booked").body == b"++")
 
     def test_an_upgrade_waits_for_a_go_call_that_waits_for_a_transaction(self):
-        self.serve("teller-go", "--restart-on-crash")
+        self.serve("teller-go")
         self.ask("/settle-beside")
         wait_until("the bank is asked", lambda: self.charges)
-        upgrade = self.pool.submit(self.upgrade, "--time-limit=60s")
+        upgrade = self.pool.submit(self.upgrade, "--time-limit=60s", "--discard-memory")
         wait_until("requests wait", lambda: wait([self.pool.submit(self.ask, "/booked")], 1).not_done)
         self.bank.answering.set()
         upgrade.result()
         self.assertEqual(self.ask("/booked").body, b"++")
 
     def test_an_upgrade_waits_for_a_promise_of_wait_until(self):
-        self.serve("teller", "--restart-on-crash")
+        self.serve("teller")
         self.ask("/later")
         self.assertRefused(self.upgrade("--time-limit=1s", "--discard-memory", check=False), "did not finish")
         self.ask("/book")
-        self.upgrade()
+        self.upgrade("--discard-memory")
         self.assertEqual(self.ask("/booked").body, b"++")
 
     def test_an_upgrade_to_another_module_overlaps_an_open_call(self):
