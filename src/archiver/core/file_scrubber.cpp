@@ -80,11 +80,7 @@ void FileScrubber::scrub(const std::string& file, Task done) {
                        may_be_unwritten = store_.is_closing()](const ScrubbedFile& scrubbed) {
         const Result<>& sound = scrubbed.as_found;
         if (!store_.keeps(file)) {
-          // To open them may have made them anew. But the catalog on the disk may still name it.
-          const Task discard = lifetime_.guard([this, file] {
-            store_.discard({file, parity_file_of(file)});
-          });
-          store_.is_closing() ? store_.when_closed(discard) : discard();
+          store_.discard({file, parity_file_of(file)});  // To open them may have made them anew.
         } else if (sound || scrubbed.is_mended) {
           damaged_.erase(file);
           mends_ += scrubbed.is_mended;

@@ -76,6 +76,10 @@ void SuccessionFetch::fetch_module(size_t next) {
 void SuccessionFetch::begin_runs() {
   if (!wants_runs_) return finish({});
   run_files_ = files_of_runs(stored_.runs);
+  for (const std::string& file : run_files_) {
+    if (parts_.store.is_deleting(file)) return finish(fail("{} is being deleted here", file));
+    if (parts_.store.keeps(file)) shared_files_.push_back(file);
+  }
   for (LogRun& run : stored_.runs) {
     for (ReplayBase& base : run.bases) {
       if (base.has_cold_pages()) paged_bases_.push_back(&base);
@@ -121,6 +125,9 @@ void SuccessionFetch::fetch_file(const std::string& name, uint64_t offset, const
 }
 
 void SuccessionFetch::fetch_pages() {
+  for (const std::string& file : shared_files_) {
+    if (!parts_.store.keeps(file)) return finish(fail("{} has been deleted here", file));
+  }
   if (versions_.size() == paged_bases_.size()) return finish({});
   pin_ = parts_.store.pin_files();
   const GuestId succession = source_.copy.succession;

@@ -57,6 +57,7 @@ class SuccessionFetch {
 
   StoredRuns stored_;
   std::vector<std::string> run_files_;
+  std::vector<std::string> shared_files_;  // Those of them that this archiver had too.
   std::vector<std::string> written_;
   std::vector<ReplayBase*> paged_bases_;
   std::vector<cold::SharedVersion> versions_;  // Of the first of those.

@@ -208,7 +208,7 @@ void ArchiveStore::commit() {
 
 void ArchiveStore::discard(const std::vector<std::string>& files) {
   for (const std::string& file : files) {
-    if (!keeps(file)) std::ignore = disk_.remove(file);
+    if (!keeps(file) && !is_deleting(file)) std::ignore = disk_.remove(file);
   }
 }
 
@@ -225,8 +225,7 @@ void ArchiveStore::close_files() {
   const std::map<std::string, uint64_t> named = catalog_.files();
   std::erase_if(closing, [&](const auto& log) { return !named.contains(log.first); });
   std::erase_if(recorded_files_, [&](const std::string& file) { return named.contains(file); });
-  std::set<std::string> unneeded;
-  if (may_delete) unneeded.swap(recorded_files_);
+  if (may_delete) unneeded_.swap(recorded_files_);
   closed_bytes_ = 0;
   for (const auto& [file, size] : named) {
     recorded_files_.insert(file);
@@ -235,7 +234,7 @@ void ArchiveStore::close_files() {
 
   offload(
       loop_, Lane::kBulk,
-      [&disk = disk_, key = key_, closing = std::move(closing), unneeded = std::move(unneeded),
+      [&disk = disk_, key = key_, closing = std::move(closing), unneeded = unneeded_,
        last_block = last_block_, catalog = catalog_.print()]() mutable -> Result<> {
         TERCET_TRY(write_closing(disk, key, std::exchange(closing, {}), last_block, catalog));
         for (const std::string& name : unneeded) {
@@ -254,6 +253,7 @@ void ArchiveStore::close_files() {
 
 void ArchiveStore::on_closed(const std::vector<Task>& waiting) {
   is_closing_ = false;
+  unneeded_.clear();
   closing_timer_->set(loop_.now() + options_.journal_age);
   for (const Task& task : waiting) task();
   if (is_closing_due_) request_commit();

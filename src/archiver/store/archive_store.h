@@ -50,6 +50,8 @@ class ArchiveStore {
   }
   // Whether that closed file has been recorded, and is not yet to be deleted.
   bool keeps(const std::string& file) const { return recorded_files_.contains(file); }
+  // The catalog that is being written has dropped it. The one on the disk may still name it.
+  bool is_deleting(const std::string& file) const { return unneeded_.contains(file); }
   // Deletes those that it does not keep. That takes no time: their blocks are freed later.
   void discard(const std::vector<std::string>& files);
   // No file is deleted while a copy of this lives.
@@ -104,6 +106,7 @@ class ArchiveStore {
   bool is_committing_ = false;  // Or about to.
 
   std::set<std::string> recorded_files_;  // Since the last catalog, which may not name them all.
+  std::set<std::string> unneeded_;
   size_t journal_bytes_ = 0;
   uint64_t closed_bytes_ = 0;
   RealTime aged_at_ = loop_.now();
