@@ -145,7 +145,10 @@ class Engine final : private Supervisor::Effects {
   // These two are step() and next_step(), but for what the HeldClock does.
   bool plain_step(VirtualTime time, VirtualTime horizon, uint64_t limit);
   VirtualTime next_plain_step() const;
-  bool has_call_outside() const { return !plain_.calls.outputs().empty() && !is_trial(); }
+  bool has_call_outside() const {
+    return !plain_.calls.outputs().empty() && !is_trial() &&
+           !(HeldClock::ignores_webhooks(format_) && program_calls_through(UINT64_MAX) == 0);
+  }
   // The serving loop. While an upgrade waits for the old program, it is closed to requests.
   VirtualTime next_step_of_serving() const;
   void serve(VirtualTime time, VirtualTime horizon, uint64_t limit);

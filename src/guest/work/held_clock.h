@@ -14,6 +14,7 @@
 
 #include <algorithm>
 
+#include "common/base/format_rules.h"
 #include "common/model/held_span.h"
 #include "guest/process/process.h"
 
@@ -22,6 +23,9 @@ namespace tercet::replica {
 // Each method that returns a bool says whether it has stopped or started the clock.
 class HeldClock {
  public:
+  // No timer of the program can give a webhook up.
+  static constexpr format_rules::Rule ignores_webhooks{Format::kFifth};
+
   VirtualTime held_until() const { return held_until_; }
   // Whether a step at `time` needs the calls below.
   bool concerns(const guest::Process& process, VirtualTime time) const {

@@ -6,6 +6,7 @@
 //   /fill     fills the store                     /send     calls, though the store be full
 //   /record   adds 20 kB to it                    /ask N    replies after a chain, and makes 3 more
 //   /charge   calls and adds that, or logs "no room"
+//   /doze     sleeps for 10 ms
 //
 // With RUNTIME it says that it has nothing to save, and with SAVES it asks to stop, as the SDKs do.
 // With GREETS it calls as it starts.
@@ -71,6 +72,7 @@ static void serve(const tercet_event* request) {
   }
   if (tercet_equals(request->target, "/timer"))
     tercet_set_timer(request->body, (time(NULL) + number) * 1000000000, request->body);
+  if (tercet_equals(request->target, "/doze")) nanosleep(&(struct timespec){0, 10000000}, NULL);
   if (tercet_equals(request->target, "/hook"))
     tercet_send_webhook(&(tercet_webhook){.url = TERCET_TEXT("http://merchant/")});
   if (tercet_equals(request->target, "/put")) tercet_put(request->target, request->body);

@@ -41,6 +41,27 @@ TEST(HeldClock, StandsOnlyWhileACallIsOpenAndNeverCatchesUp) {
             1ms);
 }
 
+TEST(HeldClock, DoesNotStandForAWebhookUnlessFormat4Did) {
+  for (const Format format : {Format::kFourth, Format::kFifth}) {
+    GuestSpec spec = spec_for_pauses();
+    spec.format = format;
+    Driver driver("jobber", spec);
+    const auto wakes_while_held = [&] {
+      const InputId nap = driver.send({"/doze"});
+      run_held(driver, 1s);
+      const bool has_woken = driver.reply_to(nap).has_value();
+      driver.run_for(1s);
+      return has_woken;
+    };
+    driver.ask({"/hook"});
+    driver.run_for(10ms);
+    ASSERT_EQ(driver.outputs_of(OutputKind::kCall).size(), 1);
+    EXPECT_EQ(wakes_while_held(), format == Format::kFifth);
+    driver.ask({"/chain", "1"});
+    EXPECT_FALSE(wakes_while_held());
+  }
+}
+
 TEST(HeldClock, PutsATimeoutOffByTheSpanEvenAcrossASnapshot) {
   Driver driver("puppet", spec_for_pauses({"TIMEOUT_NS=500000000"}));
   driver.ask({"/call", "http://a/"});
