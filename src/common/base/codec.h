@@ -184,13 +184,11 @@ class Decoder {
 
   template <class T>
   void get(std::vector<T>& items) {
-    items.clear();
-    for (size_t left = length(); left > 0 && ok_; --left) get(items.emplace_back());
+    get_items(items);
   }
   template <class T>
   void get(std::deque<T>& items) {
-    items.clear();
-    for (size_t left = length(); left > 0 && ok_; --left) get(items.emplace_back());
+    get_items(items);
   }
   template <class T>
   void get(std::optional<T>& maybe) {
@@ -234,6 +232,19 @@ class Decoder {
   }
 
  private:
+  // An item of a few bytes can take hundreds in memory, so one message could otherwise take
+  // gigabytes.
+  static constexpr size_t kLeastRoomForItems = 64 << 20;
+  static constexpr size_t kRoomForItemsPerByte = 8;
+
+  void get_items(auto& items) {
+    items.clear();
+    size_t left = length();
+    const size_t weight = left * sizeof items.front();
+    if (weight > room_for_items_) return static_cast<void>(reject());
+    room_for_items_ -= weight;
+    for (; left > 0 && ok_; --left) get(items.emplace_back());
+  }
   uint64_t varint() {
     uint64_t number = 0;
     for (int shift = 0; shift < 64 && !in_.empty(); shift += 7) {
@@ -255,6 +266,7 @@ class Decoder {
   }
 
   ByteView in_;
+  size_t room_for_items_ = kLeastRoomForItems + kRoomForItemsPerByte * in_.size();
   const SharedBytes* owner_ = nullptr;
   std::optional<Format> format_;
   bool ok_ = true;

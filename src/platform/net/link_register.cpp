@@ -19,12 +19,28 @@ uint64_t LinkRegister::enter(Entry& link) {
 }
 
 void LinkRegister::leave(uint64_t number) {
-  links_.erase(number);
+  const auto link = links_.extract(number);
+  const CertifiedPeer* peer = link ? link.mapped()->certified_peer() : nullptr;
+  if (peer && peer->identity().role == Role::kHost) of_hosts_[peer->identity().id].erase(number);
   unreviewed_.erase(number);
 }
 
 void LinkRegister::on_met(uint64_t number, const CertifiedPeer& peer) {
-  if (links_.contains(number) && !peer.met_under(*tls_)) review_soon(number);
+  if (!links_.contains(number)) return;
+  if (peer.identity().role == Role::kHost) of_hosts_[peer.identity().id].insert(number);
+  if (!peer.met_under(*tls_)) review_soon(number);
+}
+
+bool LinkRegister::is_over_its_share(const NodeIdentity& peer) const {
+  const auto numbers = of_hosts_.find(peer.id);
+  if (peer.role != Role::kHost || numbers == of_hosts_.end()) return false;
+  size_t accepted = 0, bytes = 0;
+  for (const uint64_t number : numbers->second) {
+    const Entry& link = *links_.at(number);
+    accepted += link.was_accepted() ? 1 : 0;
+    bytes += link.bytes_held();
+  }
+  return accepted > kMostLinksOfAHost || bytes > kMostBytesOfAHost;
 }
 
 void LinkRegister::set_revoked(std::set<std::string> nodes) {

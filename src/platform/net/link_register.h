@@ -1,4 +1,7 @@
 // A node's open links, so that it can close those whose peer it no longer trusts.
+//
+// A host is trusted only with its own guests, so it is also held to a share of the node's links and
+// memory. Otherwise it could open thousands of links, and leave 64 MiB unfinished on each.
 #pragma once
 
 #include <map>
@@ -14,6 +17,10 @@ namespace tercet::net {
 
 class LinkRegister {
  public:
+  // For each host: the links that it has dialled, and what all its links may hold.
+  static constexpr size_t kMostLinksOfAHost = 256;
+  static constexpr size_t kMostBytesOfAHost = 256 << 20;
+
   class Entry {
    public:
     // Null until the handshake is over.
@@ -23,6 +30,9 @@ class LinkRegister {
     virtual void release() = 0;
     // Closes it, and tells its owner, who may destroy any link.
     virtual void cut() = 0;
+    virtual bool was_accepted() const = 0;
+    // The memory that its peer makes it take.
+    virtual size_t bytes_held() const = 0;
 
    protected:
     ~Entry() = default;
@@ -35,6 +45,8 @@ class LinkRegister {
   void leave(uint64_t number);
   // Its handshake is over, and may have begun before the certificates changed.
   void on_met(uint64_t number, const CertifiedPeer& peer);
+  // If so, the link that has just come, or grown, is to be closed.
+  bool is_over_its_share(const NodeIdentity& peer) const;
 
   // Until it does, an accepted link is not heard: else a revoked node could use every restart.
   bool knows_revoked() const { return revoked_.has_value(); }
@@ -54,6 +66,7 @@ class LinkRegister {
   const std::shared_ptr<const Tls> tls_;
   const std::unique_ptr<Timer> timer_;
   std::map<uint64_t, Entry*> links_;
+  std::map<std::string, std::set<uint64_t>> of_hosts_;
   uint64_t entered_ = 0;
   std::set<uint64_t> unreviewed_;
   std::optional<std::set<std::string>> revoked_;

@@ -25,11 +25,14 @@ constexpr size_t kLongestGreeting = 512;
 constexpr Duration kGreetingTimeout = 10s;
 constexpr size_t kMaxStrangers = 1024;
 constexpr uint32_t kProofBit = 1U << 31;
+// A link that holds no more is not worth a look at its peer's share.
+constexpr size_t kLittle = 256 << 10;
 
 // Shared with the handshake of a link that is dialled, which fills it in.
 struct LinkPeer {
   std::optional<CertifiedPeer> certified;
   uint64_t number = 0;  // The link's, in the register.
+  bool was_accepted = false;
 };
 using Peer = std::shared_ptr<LinkPeer>;
 
@@ -51,12 +54,15 @@ class TcpLink final : public Link, private Stream::Reader, private LinkRegister:
   }
 
   void send(Bytes message) override {
-    if (message.size() <= kMaxMessage) return write(0, std::move(message));
+    if (message.size() > kMaxMessage) {
+      spdlog::error("closing a link: a message of {} bytes is too long for it", message.size());
+    } else if (!holds_too_much()) {
+      return write(0, std::move(message));
+    }
     // Nothing may follow a gap.
-    spdlog::error("closing a link: a message of {} bytes is too long for it", message.size());
     if (!stream_) return;
     close();
-    loop_.defer(lifetime_.guard([this] { on_error("a message is too long"); }));
+    loop_.defer(lifetime_.guard([this] { on_error("a message could not be sent"); }));
   }
 
   size_t backlog() const override { return stream_ ? stream_->backlog() : 0; }
@@ -83,6 +89,7 @@ class TcpLink final : public Link, private Stream::Reader, private LinkRegister:
 
   void close() {
     stream_.reset();
+    Bytes().swap(message_);
     if (links_) links_->leave(peer_->number);
   }
 
@@ -91,6 +98,16 @@ class TcpLink final : public Link, private Stream::Reader, private LinkRegister:
   }
   void send_proof(Bytes proof) override { write(kProofBit, std::move(proof)); }
   void cut() override { on_error("the peer is not trusted"); }
+  bool was_accepted() const override { return peer_->was_accepted; }
+  // On a link that it has dialled, this node chooses how much to send.
+  size_t bytes_held() const override { return message_.size() + (was_accepted() ? backlog() : 0); }
+
+  bool holds_too_much() const {
+    if (!links_ || bytes_held() <= kLittle || !peer() || !links_->is_over_its_share(*peer()))
+      return false;
+    spdlog::warn("closing a link of {}, whose links take too much memory", peer()->id);
+    return true;
+  }
 
   void release() override {
     if (!held_) return;
@@ -112,7 +129,10 @@ class TcpLink final : public Link, private Stream::Reader, private LinkRegister:
       if (length > (is_proof ? CertifiedPeer::kLongestProof : kMaxMessage))
         return on_error("a message is too long");
       // Each message has a buffer of just its size, since its receiver may keep it for long.
-      if (!fill(message_, length, bytes)) return;
+      if (!fill(message_, length, bytes)) {
+        if (holds_too_much()) on_error("the peer has used up its share");
+        return;
+      }
       length_.clear();
       if (is_proof) {
         peer_->certified->take_proof(std::exchange(message_, {}));
@@ -215,6 +235,7 @@ class TcpListener final : public Listener {
     std::unique_ptr<Stream> stream = std::move(stranger.stream);
     strangers_.erase(stranger.place);
     const Peer peer = std::make_shared<LinkPeer>();
+    peer->was_accepted = true;
     if (checks_peers_) {
       peer->certified = CertifiedPeer::of(stream->tls_session());
       if (!peer->certified) return spdlog::warn("refused a link: its certificate is no node's");
@@ -224,6 +245,7 @@ class TcpListener final : public Listener {
       stream = faults_->afflict(std::move(name), std::move(stream), std::exchange(unread, {}));
     auto link = std::make_unique<TcpLink>(loop_, std::move(stream), peer, links_);
     if (links_) links_->on_met(peer->number, *peer->certified);
+    if (links_ && links_->is_over_its_share(*link->peer())) return;
     link->receive_soon(std::move(unread));
     const Network::OnAccept outlives_listener = on_accept_;
     outlives_listener(std::move(link));

@@ -74,5 +74,14 @@ TEST(Codec, SharedBytesAreSlicesOfTheirMessage) {
   EXPECT_EQ(output->payload.view().data(), &message.view()[message.view().find("hello")]);
 }
 
+TEST(Codec, RejectsItemsThatWouldTakeFarMoreMemoryThanTheirBytes) {
+  const auto empty_texts = [](size_t count) { return encode(count) + Bytes(count, '\0'); };
+  EXPECT_TRUE(decode<std::vector<Bytes>>(empty_texts(1'000'000)));
+  EXPECT_FALSE(decode<std::vector<Bytes>>(empty_texts(4'000'000)).has_value());
+  Bytes nested = encode(4U);
+  for (int i = 0; i < 4; ++i) nested += empty_texts(1'000'000);
+  EXPECT_FALSE(decode<std::vector<std::vector<Bytes>>>(nested).has_value());
+}
+
 }  // namespace
 }  // namespace tercet

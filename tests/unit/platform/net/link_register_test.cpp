@@ -34,7 +34,8 @@ class LinkRegisterTest : public LinkTest {
                               const fs::path& trusted) {
     const TlsFiles files = certificate_files(signer, id);
     if (!fs::exists(files.certificate)) {
-      EXPECT_TRUE(certify_node(signer, {Role::kGateway, id, "m1"}, {}, files));
+      EXPECT_TRUE(
+          certify_node(signer, {id[0] == 'h' ? Role::kHost : Role::kGateway, id, "m1"}, {}, files));
     }
     return *Tls::for_peers({trusted / "ca.crt", files.certificate, files.key});
   }
@@ -164,6 +165,61 @@ TEST_F(LinkRegisterTest, NobodyIsHeardUntilItIsKnownWhoIsRevoked) {
   EXPECT_THAT(accepted[1].heard, ElementsAre("early", "later"));
   EXPECT_THAT(accepted[0].heard, ElementsAre());
   EXPECT_TRUE(accepted[0].closed);
+}
+
+TEST_F(LinkRegisterTest, AHostGetsOnlySoManyLinks) {
+  const Peer server = make_peer("g1"), broken = make_peer("h1"), sound = make_peer("h2");
+  listen(server.options());
+  std::deque<LinkEnd> dialled;
+  while (dialled.size() < LinkRegister::kMostLinksOfAHost) {
+    dialled.emplace_back(connect(broken.options()));
+    ASSERT_TRUE(await_accepted(dialled.size()));
+  }
+  const LinkEnd one_more(connect(broken.options()));
+  ASSERT_TRUE(eventually([&] { return one_more.closed; }));
+  const LinkEnd of_another(connect(sound.options()));
+  ASSERT_TRUE(await_accepted(dialled.size() + 1));
+  accepted.front().link.reset();
+  const LinkEnd in_its_place(connect(broken.options()));
+  EXPECT_TRUE(await_accepted(dialled.size() + 2));
+}
+
+TEST_F(LinkRegisterTest, AHostThatReadsNoAnswersLosesItsLink) {
+  const Peer server = make_peer("g1"), broken = make_peer("h1");
+  listen(server.options());
+  const LinkEnd dialled(connect(broken.options()));
+  ASSERT_TRUE(await_accepted());
+  Link& link = *accepted[0].link;
+  for (int i = 0; i < 6; ++i) link.send(Bytes(Link::kMaxMessage, 'x'));
+  EXPECT_EQ(link.backlog(), 0u);
+  EXPECT_TRUE(eventually([&] { return accepted[0].closed; }));
+}
+
+TEST_F(LinkRegisterTest, AHostCanLeaveOnlySoMuchUnfinished) {
+  struct Raw final : Stream::Reader {
+    void on_bytes(ByteView) override {}
+    void on_error(ByteView) override { has_failed = true; }
+
+    std::unique_ptr<Stream> stream;
+    bool has_failed = false;
+  };
+  const Peer server = make_peer("g1"), broken = make_peer("h1");
+  listen(server.options());
+  const HostPort where = parse_address(listener->address()).value();
+  const Bytes mebibyte(1 << 20, 'x');
+  std::array<Raw, 5> links;
+  for (Raw& raw : links) {
+    raw.stream = secure_as_client(loop, dial(loop, where, Priority::kUrgent), *broken.tls,
+                                  where.host, {}, [](ssl_st*) { return true; });
+    raw.stream->start(raw);
+    raw.stream->write("tercet-link 1 h1\n", ByteView("\0\0\0\4", 4));
+    for (int i = 0; i < 60 && !raw.has_failed; ++i) {
+      raw.stream->write(mebibyte);
+      ASSERT_TRUE(eventually([&] { return raw.has_failed || raw.stream->backlog() == 0; }));
+    }
+  }
+  EXPECT_TRUE(
+      eventually([&] { return std::ranges::count(accepted, true, &LinkEnd::closed) == 1; }));
 }
 
 }  // namespace
