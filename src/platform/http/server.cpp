@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <map>
 #include <vector>
 
 #include "platform/http/http2_connection.h"
@@ -94,10 +95,12 @@ class TcpServer final : public Server, private ConnectionOwner {
     ++counters_.connections;
     if (connections_.empty()) schedule_sweep();
     ConnectionOwner& owner = *this;
+    const net::Source source = stream->source;
     stream = std::make_unique<net::SlicedStream>(loop_, std::move(stream));
     connections_.push_back(std::make_shared<ServerConnection>(loop_, owner, limits_,
                                                               ++port_.accepted, std::move(stream)));
     connections_.back()->place = std::prev(connections_.end());
+    connections_.back()->source = source;
     if (on_accepted_) on_accepted_();
   }
 
@@ -106,6 +109,7 @@ class TcpServer final : public Server, private ConnectionOwner {
     ConnectionOwner& owner = *this;
     const auto successor = std::make_shared<Http2Connection>(
         loop_, owner, limits_, from.arrival().connection, std::move(stream));
+    successor->source = from.source;
     successor->place = connections_.insert(from.place, successor);
     ++counters_.connections;
     ++port_.connections;
@@ -151,12 +155,19 @@ class TcpServer final : public Server, private ConnectionOwner {
     connections_.erase(connection.place);
   }
 
-  // Those that wait for us go last. It makes some room to spare, so that the search is rare.
+  // Those that wait for us go last, and those of a source that has many go first. It makes some
+  // room to spare, so that the search is rare.
   void evict_idlest() {
     std::vector<std::shared_ptr<Connection>> all(connections_.begin(), connections_.end());
     const auto spared = all.begin() + 1 + all.size() / 64;
-    std::ranges::nth_element(all, spared - 1, {}, [](const auto& each) {
-      return std::pair(each->awaits_answers(), each->waiting_since());
+    std::map<net::Source, size_t> counts;
+    for (const auto& each : all) ++counts[each->source];
+    std::erase_if(counts, [&](const auto& count) { return count.second <= all.size() / 8; });
+    std::ranges::nth_element(all, spared - 1, {}, [&](const auto& each) {
+      const auto many = counts.find(each->source);
+      return std::tuple(each->awaits_answers(),
+                        all.size() - (many == counts.end() ? 0 : many->second),
+                        each->waiting_since());
     });
     counters_.evicted += spared - all.begin();
     std::for_each(all.begin(), spared, close);

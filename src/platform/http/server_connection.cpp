@@ -65,6 +65,11 @@ void Responder::wind_down() const {
   if (const auto connection = alive_.lock()) connection->wind_down();
 }
 
+net::Source Responder::source() const {
+  const Connection* connection = peek();
+  return connection ? connection->source : net::Source::kUnknown;
+}
+
 Arrival Responder::arrival() const {
   const Connection* connection = peek();
   Arrival arrival = connection ? connection->arrival() : Arrival{};

@@ -89,7 +89,10 @@ void Acceptor::rest(Duration length) {
 void Acceptor::on_ready(bool, bool) {
   const auto alive = lifetime_.observe();
   for (int taken = 0; taken < kAcceptsPerTurn && !alive.expired() && accepting_; ++taken) {
-    Descriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    sockaddr_in6 peer{};
+    socklen_t size = sizeof peer;
+    Descriptor socket(::accept4(socket_.get(), reinterpret_cast<sockaddr*>(&peer), &size,
+                                SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket) {
       if (errno != EAGAIN) is_exhaustion(errno) ? rest(kRestWhenExhausted) : watch_.rearm();
       return;
@@ -98,6 +101,7 @@ void Acceptor::on_ready(bool, bool) {
     stream->join(party());
     if (options_.tls)
       stream = secure_as_server(loop_, std::move(stream), *options_.tls, handshakes_);
+    stream->source = source_of(peer);
     on_accept_(std::move(stream));
   }
   if (!alive.expired()) watch_.expect_bytes();

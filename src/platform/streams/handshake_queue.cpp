@@ -2,15 +2,34 @@
 
 namespace tercet::net {
 
-void HandshakeQueue::begin(Step step) {
-  if (waiting_.size() == kMaxWaiting) {
-    loop_.defer([oldest = std::move(waiting_.front())] {
+void HandshakeQueue::begin(Step step, Source source) {
+  if (waiting_ == kMaxWaiting) {
+    loop_.defer([oldest = take(*ranks_.rbegin(), /*newest=*/false)] {
       if (!oldest.owner.expired()) oldest.turn_away();
     });
-    waiting_.pop_front();
   }
-  waiting_.push_back(std::move(step));
+  Line& line = lines_[source];
+  ranks_.erase(rank_of(source, line));
+  line.steps.push_back(std::move(step));
+  line.newest = ++arrivals_;
+  ranks_.insert(rank_of(source, line));
+  ++waiting_;
   run_next();
+}
+
+HandshakeQueue::Step HandshakeQueue::take(Rank rank, bool newest) {
+  const auto source = std::get<Source>(rank);
+  Line& line = lines_.at(source);
+  Step step = std::move(newest ? line.steps.back() : line.steps.front());
+  newest ? line.steps.pop_back() : line.steps.pop_front();
+  --waiting_;
+  ranks_.erase(rank);
+  if (line.steps.empty()) {
+    lines_.erase(source);
+  } else {
+    ranks_.insert(rank_of(source, line));
+  }
+  return step;
 }
 
 void HandshakeQueue::resume(Step step) {
@@ -19,9 +38,9 @@ void HandshakeQueue::resume(Step step) {
 }
 
 void HandshakeQueue::run_next() {
-  while (running_ < kMaxRunning && !(begun_.empty() && waiting_.empty())) {
-    Step step = std::move(begun_.empty() ? waiting_.back() : begun_.front());
-    begun_.empty() ? waiting_.pop_back() : begun_.pop_front();
+  while (running_ < kMaxRunning && !(begun_.empty() && waiting_ == 0)) {
+    Step step = begun_.empty() ? take(*ranks_.begin(), /*newest=*/true) : std::move(begun_.front());
+    if (!begun_.empty()) begun_.pop_front();
     if (step.owner.expired()) continue;
     ++running_;
     loop_.offload_handshake(

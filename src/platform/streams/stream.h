@@ -4,6 +4,7 @@
 
 #include "common/base/bytes.h"
 #include "platform/loop/priority.h"
+#include "platform/streams/source.h"
 
 struct ssl_st;
 
@@ -69,6 +70,8 @@ class Stream {
   virtual ssl_st* tls_session() const { return nullptr; }
   // Tells the peer, after the backlog, that no more will come.
   virtual void finish() = 0;
+
+  Source source = Source::kUnknown;  // Set only in the layer that an Acceptor hands over.
 };
 
 }  // namespace tercet::net

@@ -227,7 +227,7 @@ class TlsStream final : public Stream, private Stream::Reader {
       return loop_.offload_handshake(Priority::kUrgent, std::move(work), std::move(done));
     HandshakeQueue::Step step{lifetime_.observe(), std::move(work), std::move(done),
                               [this] { on_error("too many handshakes are waiting"); }};
-    begun_ ? queue_->resume(std::move(step)) : queue_->begin(std::move(step));
+    begun_ ? queue_->resume(std::move(step)) : queue_->begin(std::move(step), source);
   }
 
   // The stream below is read during a step only to learn whether the peer has gone.

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "common/base/json.h"
+#include "platform/loop/resolver.h"
 #include "support/loop_test.h"
 
 namespace tercet::http {
@@ -304,6 +305,21 @@ TEST_F(ServerTest, TheIdlestConnectionMakesRoomForANewOne) {
   ASSERT_TRUE(await_text(client(kGet), "/now"));
   EXPECT_TRUE(await_close(idlest));
   EXPECT_FALSE(waiting.closed || recent.closed);
+}
+
+TEST_F(ServerTest, AStormFromOneAddressEvictsOnlyItsOwn) {
+  serve({.connections = 16});
+  const net::Endpoint there = net::resolve_name(*net::parse_address(server->address()))->front();
+  const net::Endpoint here = net::resolve_name({"127.0.0.2", 0})->front();
+  net::Descriptor socket = net::open_socket(AF_INET);
+  ASSERT_EQ(::bind(socket.get(), here.get(), here.size), 0);
+  ASSERT_TRUE(::connect(socket.get(), there.get(), there.size) == 0 || errno == EINPROGRESS);
+  ASSERT_TRUE(eventually([&] { return server->counters().accepted == 1; }));
+  const RawPeer other(net::adopt_socket(loop, std::move(socket), net::Priority::kOrdinary));
+  for (int i = 0; i < 40; ++i) ASSERT_TRUE(await_text(client(kGet), "/now"));
+  ASSERT_FALSE(other.closed);
+  other.stream->write(kGet);
+  EXPECT_TRUE(await_text(other, "/now"));
 }
 
 TEST_F(ServerTest, UnfinishedBodiesCannotFillTheMemory) {

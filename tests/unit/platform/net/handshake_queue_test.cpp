@@ -52,5 +52,14 @@ TEST_F(HandshakeQueueTest, TheOldestIsTurnedAwayWhenTooManyWait) {
   EXPECT_THAT(done, Not(Contains(kRunning)));
 }
 
+TEST_F(HandshakeQueueTest, AStormFromOneSourceTurnsNoOtherAway) {
+  constexpr size_t kOther = 1'000'000;
+  begin_many(100);
+  queue->begin(step(kOther), Source{7});
+  begin_many(2 * HandshakeQueue::kMaxWaiting);
+  ASSERT_TRUE(eventually([&] { return std::ranges::count(done, kOther) > 0; }));
+  EXPECT_THAT(turned_away, Not(Contains(kOther)));
+}
+
 }  // namespace
 }  // namespace tercet::net
