@@ -3,6 +3,7 @@
 #pragma once
 
 #include "common/base/fields.h"
+#include "common/base/format.h"
 #include "common/base/time.h"
 
 namespace tercet {
@@ -10,9 +11,11 @@ namespace tercet {
 struct HeldSpan {
   VirtualTime from;
   VirtualTime until;
+  // It is no pause: calls and results flow, but each call waits before it leaves.
+  Since<Format::kFifth, bool> is_standing_wait;
 
   bool operator==(const HeldSpan&) const = default;
-  TERCET_FIELDS(from, until)
+  TERCET_FIELDS(from, until, is_standing_wait)
 };
 
 }  // namespace tercet

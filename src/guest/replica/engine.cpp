@@ -296,7 +296,7 @@ VirtualTime Engine::braked_until() const {
   const VirtualTime oldest = kept().empty() ? oldest_input_for_brake() : VirtualTime{};
   return plain_.brake.value.until({plain_.calls, limits(), requests().size(),
                                    process().deadline() != kNever, oldest,
-                                   plain_.held_clock.value.held_until()});
+                                   plain_.held_clock.value.paused_until()});
 }
 
 VirtualTime Engine::oldest_input_for_brake() const {

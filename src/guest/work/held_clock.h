@@ -23,6 +23,7 @@ namespace tercet::replica {
 class HeldClock {
  public:
   VirtualTime held_until() const { return held_until_; }
+  VirtualTime paused_until() const { return pause_ended_.value.value_or(held_until_); }
   // Whether a step at `time` needs the calls below.
   bool concerns(const guest::Process& process, VirtualTime time) const {
     return time < held_until_ || process.is_uptime_stopped();
@@ -30,6 +31,7 @@ class HeldClock {
 
   bool hold(guest::Process& process, const HeldSpan& span, bool has_open_call) {
     const bool has_started = span.from > held_until_ && start_if_over(process, span.from);
+    pause_ended_ = {span.is_standing_wait.value ? std::optional(paused_until()) : std::nullopt};
     held_until_ = std::max(held_until_, span.until);
     return follow(process, span.from, has_open_call) || has_started;
   }
@@ -54,10 +56,11 @@ class HeldClock {
     return std::max(held_until_, process.deadline_if_resumed(held_until_));
   }
 
-  TERCET_FIELDS(held_until_)
+  TERCET_FIELDS(held_until_, pause_ended_)
 
  private:
   VirtualTime held_until_;
+  Since<Format::kFifth, std::optional<VirtualTime>> pause_ended_;  // If the last span was none.
 };
 
 }  // namespace tercet::replica

@@ -37,7 +37,7 @@ class RequestBrake {
     size_t open_requests;
     bool has_timer;
     VirtualTime oldest_input;
-    VirtualTime held_until;  // See HeldClock.
+    VirtualTime paused_until;  // See HeldClock.
   };
 
   // If not, until() is kNoWait.
@@ -65,12 +65,12 @@ class RequestBrake {
     if (now.open_requests >= now.limits.requests && (now.has_timer || !calls.empty()))
       return kNever;
     if (!now.calls.reaches(now.limits.many) || !now.calls.is_open(call_of_request_)) return kNoWait;
-    if (now.open_requests > 0 && now.oldest_input <= std::max(now.held_until, recalled_at_))
+    if (now.open_requests > 0 && now.oldest_input <= std::max(now.paused_until, recalled_at_))
       return kNever;
     const VirtualTime usual =
-        std::max(typical_old(now.calls, now.limits.many).at, now.held_until) + kPatience;
+        std::max(typical_old(now.calls, now.limits.many).at, now.paused_until) + kPatience;
     if (now.open_requests == 0 || !now.calls.reaches(now.limits.nearly_full)) return usual;
-    return std::max(usual, std::max(answered_at_, now.held_until) + kHungAfter);
+    return std::max(usual, std::max(answered_at_, now.paused_until) + kHungAfter);
   }
 
   TERCET_FIELDS(is_on_request_, call_of_request_, recalled_at_, answered_at_)

@@ -41,21 +41,25 @@ class HeldSpans {
   // Each does nothing if that cause has already begun, or ended. Causes may overlap.
   void begin(HoldCause cause, VirtualTime from);
   void end(HoldCause cause, VirtualTime until);
-  void add(HeldSpan span);
+  void add(HeldSpan span) { add_to(ended_, span); }
   // Every output of this span waits for `wait`. All but least_delay() of each such wait is held, so
   // that the guest's clock is slow, and does not stand for as long as large bodies keep coming.
   void add_standing_wait(HeldSpan span, Duration wait);
 
-  // What is held between the last horizon and this one, in order and with gaps between.
+  // What is held between the last horizon and this one, in order. None overlap.
   std::vector<HeldSpan> take(VirtualTime horizon);
 
  private:
-  // Beyond so many between two entries, a gap counts as held too.
+  // Beyond so many between two entries, the oldest gap counts as held too.
   static constexpr size_t kMaxEnded = 16;
+
+  static void add_to(std::vector<HeldSpan>& spans, HeldSpan span);
+  std::vector<HeldSpan> joined(std::vector<HeldSpan> spans, VirtualTime horizon) const;
 
   const Duration least_delay_;
   std::array<std::optional<VirtualTime>, static_cast<size_t>(HoldCause::kCount)> since_;
   std::vector<HeldSpan> ended_;
+  std::vector<HeldSpan> standing_;
   VirtualTime horizon_;
 };
 

@@ -1,5 +1,5 @@
-// The work that open calls cost a host, and that the guest's clock does not count. Each test
-// compares two amounts of this thread's CPU time, which differ a hundredfold if the bug is there.
+// Many open calls stall no guest. The tests of a host's work compare two amounts of this thread's
+// CPU time, whose ratio the bug changes many times over.
 #include <ctime>
 
 #include "unit/guest/replica/driver.h"
@@ -32,7 +32,7 @@ TEST(ManyCalls, AreListedForANewGatewayInLinearTime) {
   const auto list = [&] { driver.replica().open_outputs(); };
   const Duration with_no_results = least_cpu_time_of(list);
   for (uint64_t call = 2; call <= kCalls; ++call) driver.deliver(CallResult{call, {200}});
-  EXPECT_LT(least_cpu_time_of(list), 200 * with_no_results);
+  EXPECT_LT(least_cpu_time_of(list), 50 * with_no_results);
   EXPECT_EQ(std::ranges::count(driver.replica().open_outputs(), OutputKind::kCall, &Output::kind),
             1);
 }
@@ -50,6 +50,23 @@ TEST(ManyCalls, AreNotHashedForEachHeldSpan) {
     driver.replica().hold({driver.now(), driver.now() + 8ms});
   });
   EXPECT_LT(of_a_span, of_a_snapshot / 8);
+}
+
+TEST(ManyCalls, HoldRequestsNoLongerUnderAStandingWait) {
+  if (test::tested_format() < Format::kFifth) GTEST_SKIP() << "its spans are all pauses";
+  Driver driver("puppet");
+  driver.send({.target = "/call/1200",
+               .body = "http://bank.test/",
+               .headers = "X-Note: " + std::string(12'000, 'x') + "\r\n"});
+  driver.run_for(1s);
+  const InputId waiting = driver.send({"/count"});
+  for (int wait = 0; wait < 8; ++wait) {
+    ASSERT_TRUE(wait > 2 || !driver.reply_to(waiting));
+    driver.replica().hold({driver.now(), driver.now() + 400ms, {true}});
+    driver.run_for(512ms);
+    driver.restore();
+  }
+  EXPECT_TRUE(driver.reply_to(waiting));
 }
 
 }  // namespace

@@ -27,8 +27,18 @@ TEST(HeldSpans, LeaveTheClockALittleOfEachStandingWait) {
   HeldSpans held(8ms);
   held.add_standing_wait({VirtualTime(200ms), VirtualTime(400ms)}, 256ms);
   EXPECT_THAT(held.take(VirtualTime(1s)),
-              testing::ElementsAre(HeldSpan{VirtualTime(200ms), VirtualTime(256ms)},
-                                   HeldSpan{VirtualTime(320ms), VirtualTime(400ms)}));
+              testing::ElementsAre(HeldSpan{VirtualTime(200ms), VirtualTime(256ms), {true}},
+                                   HeldSpan{VirtualTime(320ms), VirtualTime(400ms), {true}}));
+}
+
+TEST(HeldSpans, TellAPauseFromTheStandingWaitAroundIt) {
+  HeldSpans held(8ms);
+  held.add_standing_wait({{}, VirtualTime(256ms)}, 256ms);
+  held.add({VirtualTime(96ms), VirtualTime(200ms)});
+  EXPECT_THAT(held.take(VirtualTime(1s)),
+              testing::ElementsAre(HeldSpan{VirtualTime(64ms), VirtualTime(96ms), {true}},
+                                   HeldSpan{VirtualTime(96ms), VirtualTime(200ms)},
+                                   HeldSpan{VirtualTime(200ms), VirtualTime(256ms), {true}}));
 }
 
 }  // namespace
