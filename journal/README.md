@@ -209,6 +209,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [An acquirer as a tenant writes it](an-acquirer-as-a-tenant-writes-it.md): what a whole payment counts, and why both rates were missed.
 - [What is withdrawn stays withdrawn](what-is-withdrawn-stays-withdrawn.md): records that outlast etcd, and fingerprints of what was taken away.
 - [Weaknesses that stand](weaknesses-that-stand.md): which of them let one tenant, client or host harm another's guest.
+- [What no gateway can know](what-no-gateway-can-know.md): the open bugs in which two runs look alike.
 
 ## Knowing that it works
 

@@ -14,5 +14,4 @@ These are for open bugs of [the README](../README.md#known-issues). Each is only
 | A deployment before a rebuild, with no controller's disk | A host that is turned away writes a key before it exits, and `Rebuilder::is_needed` reads it. |
 | A stale ledger serves until a witness is up | After all seats have restarted, hold the epoch until each archiver has published what it remembers. |
 | K3 | Build a seat from an archiver. |
-| `new-namesake-takes-a-siblings-call-again`, under wrong calendars | Log the callee's id before the first sending. |
 | `rewritten-ledger-stops-all-its-hosts`, on archivers and suppliers | Give archivers a `ColdBudget`. Restart a copy from the newest version when its supplier is full. |

@@ -8,8 +8,8 @@ Found by: a model's outside check of earlier checks' leads.
 
 **Cause.** Only the gateway that sent a call knew its callee's id.
 
-**Mend.** In part: an inherited call ends as unknown if its callee is no restore, and was born after the call was made. That compares a controller's calendar with the caller's. To bind the call to an id, the caller's log and state would have to hold that id before the first sending.
+**Mend.** An inherited call ends as unknown if its callee is no restore, and began after the call was made. In format 5 the call carries that time, and the callee's replicas judge it. Both calendars are then voted ones, which no one machine can move by over a second. Earlier formats go by the controller's. To bind the call to an id instead would cost an entry of the caller's log before each first sending.
 
-**Test.** `AnInheritedCallIsNotSentToANewerNamesake`. `cluster.open_gateway` has the wrong calendar.
+**Test.** `AnInheritedCallIsNotSentToANewerNamesake`, `AnInheritedCallIsJudgedByTheVotedCalendarAndNotByTheControllers`
 
-**Cost.** If that calendar was ahead, an inherited call ends as unknown for as long.
+**Cost.** Replicas decode each request with a new key once more.

@@ -1,6 +1,10 @@
 """Keys of one kind do not push out those of another."""
 
+import concurrent.futures
+import contextlib
+import http.client
 import time
+import urllib.parse
 
 from harness import ClusterTest, fresh_key, uuid7, wait_until
 
@@ -23,3 +27,25 @@ class KindsOfKeys(ClusterTest):
         cluster.insist("shop", "POST", "/")
         wait_until("it has read 60 MB", lambda: cluster.insist("shop", "GET", "/").json["answered"] >= 100)
         self.assertEqual(cluster.insist("books", "POST", "/book/1", None, key).status, 200)
+
+    def test_a_client_that_fills_the_room_for_keys_shuts_out_only_itself(self):
+        cluster = self.start(hosts=3)
+        url = urllib.parse.urlsplit(cluster.deploy("shop", "clerk", "--key-limit=28", "--key-history=100"))
+
+        def has_room(address):
+            key = fresh_key()
+
+            def answer():
+                with contextlib.closing(http.client.HTTPConnection(url.netloc, source_address=(address, 0))) as client:
+                    client.request("POST", url.path + "/pay", headers=key)
+                    reply = client.getresponse()
+                    body = reply.read()
+                return reply.status if reply.status == 200 or b"UUIDv7" in body else None
+
+            return wait_until("the guest has answered", answer) == 200
+
+        with concurrent.futures.ThreadPoolExecutor(32) as pool:
+            self.assertEqual(sum(pool.map(has_room, ["127.0.0.2"] * 128)), 128)
+        self.assertFalse(has_room("127.0.0.2"))
+        self.assertEqual([has_room("127.0.0.3") for _ in range(3)], [True, True, False])
+        self.assertTrue(has_room("127.0.0.4"))

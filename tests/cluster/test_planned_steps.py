@@ -60,6 +60,24 @@ class PlannedSteps(ShopTest):
         cluster.await_exit("g1")
 
     @quiet
+    def test_a_gateway_that_stops_stays_for_a_successor_that_lacks_a_seat(self):
+        cluster = self.start(hosts=3, gateways=2)
+
+        def stop():
+            cluster.send(signal.SIGSTOP, "h1")
+            try:
+                wait_until("the seat is down", lambda: any(each["state"] == "down" for each in cluster.guest("shop")["replicas"]))
+                cluster.send(signal.SIGTERM, "g1")
+                wait_until("the guest has moved", lambda: cluster.guest("shop")["gateway"] == "g2")
+                self.bank.answering.set()
+                time.sleep(10)  # Longer than it stays for a call whose result is in the log.
+            finally:
+                cluster.send(signal.SIGCONT, "h1")
+
+        self.assertEqual(self.order_during(stop), [200] * 10)
+        cluster.await_exit("g1")
+
+    @quiet
     def test_a_gateway_that_stops_stays_for_what_it_has_passed_on(self):
         cluster = self.start(hosts=3, gateways=2)
 

@@ -88,6 +88,10 @@ constexpr Rule frees_keys_by_own_header{Format::kFifth};
 constexpr Rule compares_signatures{Format::kFifth};
 // UUIDv7s and siblings' reads have queues of their own: see KeyTable.
 constexpr Rule queues_keys_by_kind{Format::kFifth};
+// A guest whose room for keys is full has some more for clients that did not fill it.
+constexpr Rule has_spare_room_for_keys{Format::kFifth};
+// See ClientInput::made_at.
+constexpr Rule dates_inherited_calls{Format::kFifth};
 // A body may pass 1 MiB: see large_body.h. It goes by the format of the guest's settings.
 constexpr Rule allows_large_bodies{Format::kFourth};
 // Likewise, an input may be a FileOrder.

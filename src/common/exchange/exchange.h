@@ -59,6 +59,10 @@ struct ClientInput {
   const SharedBytes* body_owner = nullptr;
   bool is_file_order =
       false;  // Its body is a FileOrder, which the guest never sees. Needs `caller`.
+  bool has_spare_room = false;  // Its client has brought few ordinary keys: see front::KeyShares.
+  // For a sibling's call that may have gone to an earlier guest of this name: when it was made, by
+  // its caller's calendar. From format 5 on.
+  std::optional<WallTime> made_at;
 
   TERCET_FIELDS(key, request)
 
@@ -70,7 +74,8 @@ struct ClientInput {
       encoder.put(kCallerFollows);
       encoder.put(*caller);
       encoder.put((may_be_acknowledged ? 1U : 0U) | (needs_known_key ? 2U : 0U) |
-                  (is_file_order ? 4U : 0U));
+                  (is_file_order ? 4U : 0U) | (has_spare_room ? 8U : 0U) | (made_at ? 16U : 0U));
+      if (made_at) encoder.put(*made_at);
     }
     encoder.put(key);
     encoder.put(request);
@@ -78,15 +83,18 @@ struct ClientInput {
   void get_from(auto& decoder) {
     decoder.get(key);
     caller.reset();
+    made_at.reset();
     uint8_t flags = 0;
     if (key == kCallerFollows) {
       decoder.get(caller.emplace());
       decoder.get(flags);
+      if ((flags & 16) != 0) decoder.get(made_at.emplace());
       decoder.get(key);
     }
     may_be_acknowledged = (flags & 1) != 0;
     needs_known_key = (flags & 2) != 0;
     is_file_order = (flags & 4) != 0;
+    has_spare_room = (flags & 8) != 0;
     decoder.get(request);
   }
 };

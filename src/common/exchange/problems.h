@@ -61,6 +61,9 @@ constexpr Response kKeysFull = TERCET_PROBLEM(
     "The guest has no room to remember another Idempotency-Key of this form, so this request was "
     "not carried out. Use a UUIDv7 as the key, which always has room. Or the guest's tenant can "
     "shorten --key-lifetime or raise --key-history, with `tercet upgrade`.");
+constexpr Response kOlderThanGuest = TERCET_PROBLEM(
+    410, "Gone", "idempotency_error",
+    "The call is older than this guest, and another of its name may have carried it out.");
 constexpr Response kCrashed = TERCET_PROBLEM(
     500, "Internal Server Error", "api_error",
     "The request crashed the guest, which has gone on from before it. It was not carried out.");
@@ -76,15 +79,18 @@ constexpr Response kHalted = TERCET_PROBLEM(503, "Service Unavailable", "api_err
                                             "The guest has trapped or exited, and did not see the "
                                             "request. It must be upgraded or deployed again.");
 
-// Whether it is one of those that are not remembered under the request's key, and so never
-// replayed.
-inline bool is_refusal(const Response& response, Format format) {
+inline bool is_tercets_refusal(const Response& response) {
   static constexpr Response kRefusals[] = {
       kKeyTooNew,       kTooManyRepeats, kKept,   kKeyTooOld,  kOtherRequest,
       kOtherCaller,     kKeysFull,       kHalted, kKeyInDoubt, kOtherCallerInFormat3,
       kRecentKeyInDoubt};
-  return std::ranges::count(kRefusals, response.body, &Response::body) > 0 ||
-         says_nothing_was_done(response, format);
+  return std::ranges::count(kRefusals, response.body, &Response::body) > 0;
+}
+
+// Whether it is one of those that are not remembered under the request's key, and so never
+// replayed.
+inline bool is_refusal(const Response& response, Format format) {
+  return is_tercets_refusal(response) || says_nothing_was_done(response, format);
 }
 
 }  // namespace tercet::problem

@@ -13,6 +13,10 @@ namespace tercet {
 // Names the calling guest. A gateway takes it off every other request.
 constexpr ByteView kCallerHeader = "tercet-caller";
 
+// No gateway passes an older sending on, as one that has thawed would. By then the caller may have
+// been told that nothing was done.
+constexpr Duration kLongestWayToASibling = 2s;
+
 // The NAME, in lower case, if that is such a URL or origin.
 std::optional<std::string> sibling_in(ByteView url);
 

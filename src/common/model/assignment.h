@@ -80,10 +80,12 @@ struct Takeover {
   std::vector<GatewayId> former_gateways;
   // Of the slowest seat, if `is_clean`. It counts towards that seat's bound in the new epoch.
   Duration longest_lag{};
+  // The last gateway is stopping, and stays for the replies that it owes. See ClaimedReplies.
+  bool is_last_gateway_leaving = false;
 
   bool operator==(const Takeover&) const = default;
   TERCET_FIELDS(is_excused, saved, is_clean, third_seat_wait, awaits_last_gateway, slips, slip_debt,
-                leak_debt, former_gateways, longest_lag)
+                leak_debt, former_gateways, longest_lag, is_last_gateway_leaving)
 };
 
 inline void add_former_gateway(std::vector<GatewayId>& former, const GatewayId& gateway) {

@@ -210,7 +210,8 @@ Takeover describe_takeover(const Observation& seen, const Handover& handover) {
           // One that is stopping never serves on.
           .awaits_last_gateway = is_planned && !seen.health.is_leaving(last),
           .former_gateways = std::move(former),
-          .longest_lag = longest_lag};
+          .longest_lag = longest_lag,
+          .is_last_gateway_leaving = seen.health.is_leaving(last)};
 }
 
 std::optional<Handover> review_gateway(const Observation& seen, const Guest& guest) {

@@ -26,6 +26,17 @@ void CallRecord::forget(uint64_t number) {
   unsaved_.erase(number);
 }
 
+void CallRecord::on_sealed(uint64_t number) {
+  if (const auto found = unsaved_.find(number); found != unsaved_.end())
+    found->second.is_sealed = true;
+}
+
+bool CallRecord::is_sole_witness() const {
+  return std::ranges::any_of(unsaved_, [](const auto& each) {
+    return !each.second.is_sealed && !each.second.is_handed_over;
+  });
+}
+
 void CallRecord::forget_handed_over() {
   std::erase_if(unsaved_, [](const auto& each) { return each.second.is_handed_over; });
 }
@@ -82,16 +93,29 @@ void FormerEpochs::prune(RealTime now) {
   }
   while (!empty() && (bytes > kMaxBytes || by_age_.size() > kMaxRecords ||
                       now - by_age_.front().first > kLifetime)) {
-    const Records::iterator oldest = by_age_.front().second;
-    bytes -= oldest->second->bytes();
-    records_.erase(oldest);
-    by_age_.pop_front();
+    // One guest's downloads must not push another's approvals out.
+    const auto victim = bytes <= kMaxBytes
+                            ? by_age_.begin()
+                            : std::ranges::max_element(by_age_, {}, [](const auto& each) {
+                                return each.second->second->room().used();
+                              });
+    bytes -= victim->second->second->bytes();
+    records_.erase(victim->second);
+    by_age_.erase(victim);
   }
 }
 
 bool FormerEpochs::any_awaits_a_successor(RealTime since) const {
   return std::ranges::any_of(by_age_, [since](const auto& each) {
     return each.first >= since && each.second->second->awaits_a_successor();
+  });
+}
+
+bool FormerEpochs::any_is_sole_witness(RealTime since,
+                                       const std::function<bool(GuestId)>& has_successor) const {
+  return std::ranges::any_of(by_age_, [&](const auto& each) {
+    const auto& [guest, record] = *each.second;
+    return each.first >= since && has_successor(guest) && record->is_sole_witness();
   });
 }
 

@@ -24,6 +24,8 @@ class CallRecord {
   bool has_sent_any() const { return sent_.ranges() > 0; }
   // It has something to hand over, and no later epoch has asked about any call.
   bool awaits_a_successor() const { return !unsaved_.empty() && !was_asked_; }
+  // It has, or will have, a result that no log has and that no later epoch has been given.
+  bool is_sole_witness() const;
   ResponseRoom& room() { return room_; }
   // Of the results that it keeps.
   size_t bytes() const;
@@ -33,6 +35,7 @@ class CallRecord {
   void on_sending(const CallId& call);
   // `result` is an encoded Input. It takes room, but is kept only if the call was sent.
   void on_result(uint64_t number, SharedBytes result);
+  void on_sealed(uint64_t number);
   // Its result is saved, or it was sent and will have none here.
   void forget(uint64_t number);
 
@@ -54,6 +57,7 @@ class CallRecord {
     uint64_t checksum = 0;
     SharedBytes result;  // Empty while it is under way.
     bool is_handed_over = false;
+    bool is_sealed = false;
   };
 
   UnsentEpoch epoch_;
@@ -67,7 +71,8 @@ class CallRecord {
 // The records of the epochs that have ended on one gateway.
 class FormerEpochs {
  public:
-  // The oldest are dropped beyond these. Their calls then end as if this gateway had died.
+  // Beyond these, the oldest are dropped, or for bytes the largest. Their calls then end as if this
+  // gateway had died.
   static constexpr Duration kLifetime = 5min;
   static constexpr size_t kMaxBytes = 128 << 20;
   static constexpr size_t kMaxRecords = 1 << 14;
@@ -76,6 +81,7 @@ class FormerEpochs {
   void prune(RealTime now);
   // Of the epochs that have ended since then.
   bool any_awaits_a_successor(RealTime since) const;
+  bool any_is_sole_witness(RealTime since, const std::function<bool(GuestId)>& has_successor) const;
   bool empty() const { return by_age_.empty(); }
   void add_news(const CallId& call, CallNews& news) const;
 

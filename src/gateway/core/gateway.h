@@ -59,6 +59,7 @@ class Gateway {
   bool has_unclaimed_calls(RealTime since) const {
     return former_epochs_.any_awaits_a_successor(since);
   }
+  const FormerEpochs& former_epochs() const { return former_epochs_; }
   // For the last gateway, as it stops: from now on, guests that may call take no new request.
   void refuse_requests_that_may_call() { refuses_callers_ = true; }
   // Whether a call is open, or a request that may lead to one.

@@ -53,7 +53,8 @@ ByteView tell_client(protocol::Congestion why) {
 
 bool is_planned_move(const Assignment& assignment) {
   const Takeover& takeover = assignment.takeover;
-  return (takeover.awaits_last_gateway || takeover.is_clean) && !assignment.forced;
+  return (takeover.awaits_last_gateway || takeover.is_clean || takeover.is_last_gateway_leaving) &&
+         !assignment.forced;
 }
 
 // A key that does not name its checked token would be recorded as open to any caller. It comes from
@@ -161,8 +162,10 @@ ClientInput GuestFrontend::as_logged(const ClientInput& sent, Await& await) cons
                           !sent.key.empty() && doubts(stamp_of(CheckedKey::of(sent).key));
   if (await == Await::kSaved && (is_doubted || !fill_.allows_acknowledging(sent.key)))
     await = Await::kReply;
-  return {sent.key,   sent.request,    sent.caller,       await == Await::kSaved,
-          is_doubted, sent.body_owner, sent.is_file_order};
+  ClientInput logged = sent;
+  logged.may_be_acknowledged = await == Await::kSaved;
+  logged.needs_known_key = is_doubted;
+  return logged;
 }
 
 // The requests that came in the recovery, when the guest's age was not known.
@@ -303,7 +306,7 @@ bool GuestFrontend::takes_results(RealTime now) const {
 }
 
 bool GuestFrontend::has_inputs_for(RealTime tick) const {
-  return (!move_.has_begun() && pending_.has_inputs_for(tick)) || has_dismissals() ||
+  return (!holds_requests(tick) && pending_.has_inputs_for(tick)) || has_dismissals() ||
          tokens_.has_news() || (calls_.has_results_for(tick) && takes_results(tick)) ||
          piece_source(tick) != PieceSource::kNone;
 }
@@ -352,7 +355,7 @@ void GuestFrontend::seal(RealTime now) {
   usage_.count_results(results.inputs);
   // While it quiesces, those who are already in may be waiting for these results.
   const bool had_token_news = tokens_.has_news();
-  if (move_.has_begun() || had_token_news) pending_.hold_back();
+  if (holds_requests(tick) || had_token_news) pending_.hold_back();
   const bool has_results = results.count > 0 || !calls_answered_in(piece).empty();
   results.count += tokens_.take(results.inputs);
   if (halt_voted_) results.count += pending_.take_dismissals(results.inputs);
@@ -441,6 +444,10 @@ void GuestFrontend::tick(RealTime now) {
   const bool was_frozen = now - std::exchange(tick_due_, std::nullopt).value_or(now) > kFreeze;
   if (protocol::Schedule* schedule = sequencer_.schedule(); schedule && was_frozen) {
     schedule->on_thawed(sequencer_.clock().anchor(now));
+  }
+  if (was_frozen && calls_.has_open() && sequencer_.can_seal()) {
+    first_after_freeze_ = sequencer_.log().last() + 1;
+    sequencer_.want_entry();
   }
   sequencer_.on_tick(now);
   egress_->on_tick(now);
@@ -660,7 +667,11 @@ bool GuestFrontend::decide_call(uint64_t number, const CallVerdict& verdict) {
   return true;
 }
 
+// After a freeze, only a new entry that is saved shows that no other gateway has the guest.
 bool GuestFrontend::is_current() const {
+  if (loop_.now() - tick_due_.value_or(loop_.now()) > kFreeze ||
+      sequencer_.commit_index() < first_after_freeze_)
+    return false;
   return sequencer_.can_seal() && !sequencer_.is_handing_over() && !archive_.is_fenced();
 }
 
@@ -694,7 +705,11 @@ void GuestFrontend::reply(const Output& output, RealTime leave_at) {
                       .owner = &output.payload};
   usage_.count(answer, asker->clients);
   usage_.note_clock(output.instructions, leave_at);
-  if (!is_claimed) sequencer_.on_reply(take_work_of(output, asker->arrived));
+  if (!is_claimed) {
+    const Duration work = take_work_of(output, asker->arrived);
+    sequencer_.on_reply(work);
+    burst_.on_reply(work, output.at, leave_at, pending_);
+  }
   asker->respond(answer);
 }
 

@@ -159,8 +159,10 @@ Bytes OutboundCalls::cut_large(size_t most, RealTime tick,
 }
 
 void OutboundCalls::on_sealed(Index entry) {
-  for (auto each = unsaved_.rbegin(); each != unsaved_.rend() && each->entry == 0; ++each)
+  for (auto each = unsaved_.rbegin(); each != unsaved_.rend() && each->entry == 0; ++each) {
     each->entry = entry;
+    record_->on_sealed(each->call);
+  }
 }
 
 void OutboundCalls::on_saved(Index commit_index) {

@@ -15,6 +15,7 @@
 #include "gateway/front/client_origin.h"
 #include "gateway/front/file_ticket.h"
 #include "gateway/front/idempotency_key.h"
+#include "gateway/front/key_shares.h"
 #include "gateway/front/sibling_calls.h"
 #include "platform/http/headers.h"
 
@@ -264,6 +265,13 @@ void Front::submit(const Directory::Here& guest, const Request& request, uint64_
   } else if (is_checked) {
     input.key = caller_ =
         CheckedKey::join(input.key, checked, CheckedKey::print_of(spec, request.headers));
+  }
+  if (input.caller && format_rules::has_spare_room_for_keys(format) &&
+      stamp_of(input.key) == kNoStamp) {
+    // One for the process, since a client's connections go to all its threads.
+    static KeyShares shares;
+    input.has_spare_room = shares.take(
+        spec, responder.source(), RealTime(std::chrono::steady_clock::now().time_since_epoch()));
   }
   SharedBytes large_body;
   if (is_large(request.body.size())) [[unlikely]] {

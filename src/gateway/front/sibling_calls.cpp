@@ -69,6 +69,7 @@ class SiblingCalls::SiblingCall {
   static constexpr Duration kPatienceForAName = 2s;
   // To fetch a reply again for which there was no room.
   static constexpr Duration kTimeToFetch = 3s;
+  static constexpr Duration kLifeOfAStray = kLongestWayToASibling + 500ms;
   // A batch is in the order of its connections, and no client's has so high a number.
   static constexpr uint64_t kFirstConnection = uint64_t{1} << 47;
 
@@ -111,17 +112,19 @@ class SiblingCalls::SiblingCall {
       return give_up();
     }
     missing_since_.reset();
-    if (may_have_arrived_ && is_a_namesake(*callee.spec))
-      return end({.body = "the outcome is unknown: " + callee_ + " was stopped and deployed anew"});
     callees_format_ = std::max(callee.format, callee.spec->format);
+    if (may_have_arrived_ && is_a_namesake(*callee.spec)) return end_at_a_namesake();
     if (!format_rules::identifies_callers(callees_format_))
       return send_again("it has yet to take the cluster's new format");
 
     Bytes storage;
     const Request request = decode<Request>(encoded_).value();
-    const ClientInput input{key_, request,
-                            identify_caller(*callee.spec, request.headers, {}, storage)};
+    ClientInput input{key_, request, identify_caller(*callee.spec, request.headers, {}, storage)};
+    if (handler_.inherited && made_ != WallTime{} &&
+        format_rules::dates_inherited_calls(callees_format_))
+      input.made_at = made_;
     sent_to_ = callee.spec->id;
+    sent_at_ = owner_.loop_.now();
     is_repeat_ = std::exchange(may_have_arrived_, true);
     if (is_repeat_) TERCET_PROBE("calls: one to a sibling was sent again");
     cluster.submit(callee.spec->id, input, gateway::Await::kReply,
@@ -132,7 +135,13 @@ class SiblingCalls::SiblingCall {
   // Whether an earlier sending would have gone to another guest, whose keys this one lacks.
   bool is_a_namesake(const GuestSpec& callee) const {
     if (callee.archive.value.restored_as != RestoredAs::kNothing) return false;
-    return sent_to_ ? sent_to_ != callee.id : made_ != WallTime{} && callee.born > made_;
+    if (sent_to_) return sent_to_ != callee.id;
+    return !format_rules::dates_inherited_calls(callees_format_) && made_ != WallTime{} &&
+           callee.born > made_;
+  }
+
+  void end_at_a_namesake() {
+    end({.body = "the outcome is unknown: " + callee_ + " was stopped and deployed anew"});
   }
 
   // When the answer came here may depend on the callee's hosts. When it is to leave does not.
@@ -148,12 +157,21 @@ class SiblingCalls::SiblingCall {
     if (has_epoch_ended()) return drop();
     if (answer.verdict != kReplied) {
       may_have_arrived_ = is_repeat_ || answer.verdict == kUnknown;
+      if (answer.verdict == kUnknown) strays_gone_at_ = owner_.loop_.now() + kLifeOfAStray;
       return send_again(std::string(answer.reason));
     }
     const Response& response = answer.reply.response;
-    // A refusal is not recorded under the key, so it says nothing of an earlier sending.
-    if (is_repeat_ && problem::is_refusal(response, callees_format_))
-      return send_again(fmt::format("a repeat of it got {}", response.status));
+    if (response.body == problem::kOlderThanGuest.body) return end_at_a_namesake();
+    if (is_repeat_ && response.body == problem::kKeyTooOld.body)
+      return end({.body = "the outcome is unknown: " + callee_ + " no longer has its reply"});
+    // A refusal is not recorded under the key, so Tercet's says nothing of an earlier sending. The
+    // callee's own shows that none had been carried out, and stands once none can still arrive.
+    if (is_repeat_ && problem::is_refusal(response, callees_format_)) {
+      const bool is_callees = !problem::is_tercets_refusal(response);
+      if (is_callees) pause_ = std::max(pause_, strays_gone_at_ - owner_.loop_.now());
+      if (!is_callees || sent_at_ < strays_gone_at_)
+        return send_again(fmt::format("a repeat of it got {}", response.status));
+    }
     if (response.status < 200 || response.status > 599)
       return end({.body = "the guest replied with a status that HTTP does not allow"});
     if (response.body.size() > http::Client::kLargeResponse && !find_room()) return;
@@ -231,6 +249,9 @@ class SiblingCalls::SiblingCall {
   Bytes encoded_;  // The Request that the callee gets.
   Duration timeout_{};
   RealTime due_;
+  RealTime sent_at_;
+  // No sending whose outcome is unknown can reach the callee's gateway after this.
+  RealTime strays_gone_at_ = owner_.loop_.now() + kLifeOfAStray;
   Duration pause_ = kFirstPause;
   std::string obstacle_ = "the gateway had no room for it in time";
 

@@ -274,9 +274,14 @@ class GatewayRole final : public node::NodeRole {
       if (!is_last && !relay_->is_idle()) last_replies_from_ = now;
       const bool has_replied = has_relay_drained_ && have_clients_drained_ && relay_->is_idle();
       if (!has_replied && now - last_replies_from_ < kLastReplies) return false;
+      const auto has_successor = [this](GuestId guest) {
+        return !agent_->find(guest).owner_relay.empty();
+      };
       return is_last || !gateway_.may_have_call_news() ||
              (now - asked_of_calls_at_ > kLastInquiries &&
-              !gateway_.has_unclaimed_calls(now - kSlowTakeover));
+              !gateway_.has_unclaimed_calls(now - kSlowTakeover) &&
+              !gateway_.former_epochs().any_is_sole_witness(
+                  now - front::OutboundCaller::kLongestTimeout, has_successor));
     };
     wait_for(is_over, node_.loop().now() + front::OutboundCaller::kLongestTimeout + kLastInquiries,
              done);

@@ -4,6 +4,7 @@
 
 #include "common/base/codec.h"
 #include "common/base/hash.h"
+#include "common/exchange/siblings.h"
 #include "common/model/format3_checked_key.h"
 #include "common/model/token_mark.h"
 
@@ -101,6 +102,11 @@ bool Relay::dispatch(Errand& errand, const ClientInput& input) {
   const uint64_t token = errand.arrival.token;
   if (token != kNewerToken && !handler_.accepts(errand.guest, token)) {
     errand.respond({.verdict = Verdict::kUnavailable, .reason = kTokenHasChanged});
+    return true;
+  }
+  if (token == kSiblingToken && errand.arrival.time < loop_.now() - kLongestWayToASibling &&
+      !input.is_file_order) {
+    errand.respond({.verdict = Verdict::kUnavailable, .reason = "it was too long on its way"});
     return true;
   }
   if (owner->is_local) {

@@ -117,6 +117,11 @@ class KeyTable {
 
   // Forgets expired keys, if that is needed. False if there is still no room for another.
   bool make_room_for_ordinary_key(VirtualTime now);
+  // Whether one still fits whose client has brought few. It leaves half of the reserve below.
+  bool has_spare_room() const {
+    return ordinary_keys() <
+           ordinary_limit_ + std::min(ordinary_limit_ / 4, KeyHistory::kReserve / 2);
+  }
   // Whether one that cannot be refused still fits.
   bool has_reserve() const { return ordinary_keys() < ordinary_limit_ + KeyHistory::kReserve; }
   // Those of requests that were open or kept as the reserve ran out come on top of it.

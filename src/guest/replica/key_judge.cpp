@@ -98,6 +98,7 @@ KeyJudge::Verdict KeyJudge::judge(const Attempt& attempt, const OpenRequests& op
     if (format_rules::doubts_keys_of_fast_clocks(format_))
       return refusal(problem::kRecentKeyInDoubt);
   }
+  if (finding == Finding::kNew && predates_guest(attempt)) return refusal(problem::kOlderThanGuest);
   switch (finding == Finding::kNew && !attempt.was_admitted ? admit(attempt) : finding) {
     case Finding::kNew:
       return {};
@@ -122,12 +123,28 @@ KeyJudge::Verdict KeyJudge::judge(const Attempt& attempt, const OpenRequests& op
   return {.action = Action::kReplay, .response = KeyTable::reply_of(first)};
 }
 
+// Both calendars are voted, so no one machine's decides this. A restored guest has its original's
+// keys.
+bool KeyJudge::predates_guest(const Attempt& attempt) const {
+  if (!format_rules::dates_inherited_calls(format_) || !table_.inherited_seed().empty())
+    return false;
+  const std::optional<WallTime> made_at = client_input_in(attempt.encoded).made_at;
+  if (!made_at) return false;
+  // A guest whose `born` was too early began its clock at up to this: see Timekeeper::start().
+  constexpr Duration kHeadStart = 2s;
+  const WallTime origin(table_.stamp_at({}) * 1ms);
+  return *made_at < (origin > spec_.born ? origin + kHeadStart : origin);
+}
+
 KeyTable::Finding KeyJudge::admit(const Attempt& attempt) {
   using Finding = KeyTable::Finding;
   if (attempt.key.stamp != kNoStamp) return table_.judge_age(attempt.key, attempt.now);
   if (table_.make_room_for_ordinary_key(attempt.now)) return Finding::kNew;
-  // A gateway stops giving 202 before the table is full, but some such requests may be under way.
   const ClientInput input = client_input_in(attempt.encoded);
+  if (input.has_spare_room && format_rules::has_spare_room_for_keys(format_) &&
+      table_.has_spare_room())
+    return Finding::kNew;
+  // A gateway stops giving 202 before the table is full, but some such requests may be under way.
   const bool is_promised = input.may_be_acknowledged || !input.caller;
   return is_promised && table_.has_reserve() ? Finding::kNew : Finding::kNoRoom;
 }

@@ -70,6 +70,7 @@ class KeyJudge {
  private:
   CallerIdentity caller_of(const ClientInput& input) const;
   uint64_t signatures_in(const ClientInput& input) const;
+  bool predates_guest(const Attempt& attempt) const;
   KeyTable::Finding admit(const Attempt& attempt);
 
   const GuestSpec& spec_;

@@ -186,5 +186,26 @@ TEST_F(OutboundCallsTest, AResultThatTheNextGatewayHasTakenLeavesItsRoom) {
   EXPECT_EQ(read.size(), 40u);
 }
 
+TEST(FormerEpochsOfTwoGuests, KeepOnesApprovalBesideTheOthersDownloads) {
+  FormerEpochs formers;
+  const auto keep = [&](GuestId guest, uint64_t calls, size_t size, Duration at) {
+    const auto record = std::make_shared<CallRecord>(Epoch{1});
+    const SharedBytes result(encode(Input(CallResult{1, {200, "", Bytes(size, 'x')}})));
+    for (uint64_t number = 1; number <= calls; ++number) {
+      record->on_sending({guest, number});
+      record->on_result(number, result);
+    }
+    record->end({});
+    formers.keep(guest, record, RealTime(at));
+  };
+  keep({1}, 1, 100, 10s);
+  keep({2}, 200, kMaxBody, 20s);
+  CallNews approval, download;
+  formers.add_news({{1}, 1}, approval);
+  formers.add_news({{2}, 1}, download);
+  EXPECT_TRUE(approval.result);
+  EXPECT_FALSE(download.result);
+}
+
 }  // namespace
 }  // namespace tercet::gateway

@@ -143,6 +143,20 @@ TEST_P(OverloadedGuest, IsGivenUnderTwoSecondsOfWorkOfItsFirstBurst) {
   EXPECT_LE(first.p99, 2s);
 }
 
+// Each request takes 50 ms of its clock, and no reply has shown that yet.
+class DearGuest : public OverloadedHosts {
+ protected:
+  DearGuest() { spec.mips = 2; }
+  void SetUp() override { Stage::SetUp(); }  // NOLINT(bugprone-parent-virtual-call)
+};
+
+TEST_F(DearGuest, IsGivenNoMoreOfABurstOnceItsFirstReplyHasLeft) {
+  world.scheduler.run_for(2s);
+  EXPECT_GE(offer(3000, 500ms).refused, 1250u);
+  world.scheduler.run_for(3s);
+  call();
+}
+
 using StarvedGateway = OverloadedHosts;
 
 // An open bug, so the promise is expected to fail. This test fails once the bug is gone.

@@ -159,6 +159,17 @@ TEST_P(PausesOfACallingGuest, DoNotCountAFreezeOfItsGateway) {
   EXPECT_LE(time_a_call_across(pause), longest_call());
 }
 
+TEST_P(PausesOfACallingGuest, KeepAThawedGatewayFromSendingUntilANewEntryIsSaved) {
+  send("", Await::kSaved);
+  ASSERT_TRUE(world.scheduler.run_until([&] { return calls_placed == 1; }, 1s));
+  std::optional<bool> at_the_thaw;
+  gateway_process->loop.pause_for(300ms);
+  gateway_process->loop.after(100ms, [&] { at_the_thaw = last_call.is_current(); });
+  ASSERT_TRUE(world.scheduler.run_until([&] { return at_the_thaw.has_value(); }, 1s));
+  EXPECT_EQ(at_the_thaw, false);
+  EXPECT_TRUE(world.scheduler.run_until([&] { return last_call.is_current(); }, 100ms));
+}
+
 TEST_P(PausesOfACallingGuest, DoNotCountAChangeOfGateway) {
   const auto pause = [&] {
     gateway_process->loop.stop();

@@ -172,5 +172,27 @@ TEST_F(SiblingCallsTest, AResultThatIsPassedOnFreesNoKey) {
   EXPECT_EQ(result.value().headers, "Cache-Control: no-cache\r\nRetry-After: 1\r\n");
 }
 
+TEST_F(SiblingCallsTest, TheCalleesDeclineOfARepeatStandsOnceNoEarlierSendingCanArrive) {
+  const Response decline{402, "Tercet-Nothing-Done: true\r\n"};
+  callee.format = Format::kFifth;
+  inherited.emplace();
+  place();
+  reply(decline);
+  EXPECT_FALSE(result || respond_to_last);
+  pass(kLongestWayToASibling + 10ms);
+  reply(decline);
+  EXPECT_EQ(result.value().status, 402);
+}
+
+TEST_F(SiblingCallsTest, ACallWhoseReplyIsForgottenGivesItsRoomBackAtOnce) {
+  const Bytes large(kMaxBody, 'x');
+  place();
+  reply({200, "", large});
+  read_on();
+  pass(1ms);
+  reply(problem::kKeyTooOld);
+  EXPECT_TRUE(result.value().body.starts_with("the outcome is unknown"));
+}
+
 }  // namespace
 }  // namespace tercet::front

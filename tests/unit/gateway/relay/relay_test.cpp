@@ -488,5 +488,14 @@ TEST(PeerClock, FollowsADriftAndNotALoad) {
   EXPECT_EQ(clock.lag(), 1h + 1ms);
 }
 
+TEST_F(RelayTest, AGatewayThatThawsPassesNoOldCallOfASiblingOn) {
+  warm_up();
+  std::optional<Verdict> verdict;
+  a.relay->pass_on(kShop, {}, {key, {"POST", "/"}}, Await::kReply,
+                   [&](const Answer& answer) { verdict = answer.verdict; },
+                   {.time = a.process.loop.now() - 3s, .token = kSiblingToken});
+  EXPECT_EQ(verdict, Verdict::kUnavailable);
+}
+
 }  // namespace
 }  // namespace tercet::gateway

@@ -433,7 +433,8 @@ TEST_F(KeysByKind, SiblingsReadsLeaveAClientsReplyAlone) {
 }
 
 TEST_F(KeysByKind, OpenAgainAfterTheirLimitIsLowered) {
-  Driver driver("puppet", remembering(100'000));
+  Driver driver("puppet", remembering(100));
+  ASSERT_EQ(driver.upgrade(remembering(100'000)), "");
   for (int i = 0; i < 40; ++i)
     driver.ask(read_by_a_sibling("/large/1000000", uuid_at(driver.now())));
   count(driver, "payment");
@@ -486,6 +487,26 @@ TEST_F(KeysByKind, NoMixIsEverNewTwiceOrOutgrowsItsMemory) {
     ASSERT_TRUE(finding != KeyTable::Finding::kUsed || KeyTable::reply_of(first) == reply(earlier));
   }
   EXPECT_LE(table->state().history_in_use(), ByteQueue::memory_for(202'000));
+}
+
+TEST_F(KeysByKind, AnInheritedCallIsJudgedByTheVotedCalendarAndNotByTheControllers) {
+  for (const Duration error : {-1h, 0h, 1h}) {
+    Driver driver("puppet");
+    const WallTime born = usual_spec().born + error;
+    driver.replica().set_clocks({born});
+    const auto status_of_call_at = [&](Duration age) {
+      const std::string key = std::to_string(age.count());
+      const InputId call = driver.deliver(ClientInput{.key = key,
+                                                      .request = {"POST", "/count"},
+                                                      .caller = CallerIdentity{},
+                                                      .made_at = born + age});
+      driver.run_for(10ms);
+      return driver.reply_to(call).value().status;
+    };
+    driver.run_for(10s);
+    EXPECT_EQ(status_of_call_at(-100ms), 410);
+    EXPECT_EQ(status_of_call_at(3s), 200);
+  }
 }
 
 }  // namespace

@@ -1,0 +1,31 @@
+"""Open bugs of gateways and of idempotency keys. See open_bugs.py."""
+
+import time
+
+from harness import ClusterTest, fresh_key, wait_until
+from open_bugs import demand, open_bug
+
+
+class OpenGatewayBugs(ClusterTest):
+    @open_bug
+    def test_a_request_that_its_key_will_refuse_gets_no_202(self):
+        cluster, key = self.start(hosts=3), fresh_key()
+        cluster.deploy("shop", "clerk")
+        self.assertEqual(cluster.insist("shop", "POST", "/pay", None, key).status, 200)
+        status = cluster.insist("shop", "POST", "/refund", None, {**key, "Prefer": "respond-async"}).status
+        demand(status == 422, f"a request that will never be carried out got {status}")
+
+    @open_bug
+    def test_a_host_that_ignores_gateways_does_not_keep_a_new_one_from_serving(self):
+        cluster = self.start(hosts=4, gateways=2)
+        cluster.deploy("shop", "clerk", "--gateway=g1")
+        broken, restarted = cluster.seats("shop")[:2]
+        self.assertEqual(cluster.insist("shop", "POST", "/pay").status, 200)
+        cluster.run("inject", broken, "--cut", "both", "--peer", "g2")
+        cluster.kill("g1", restarted)
+        wait_until("the guest has moved", lambda: cluster.guest("shop")["gateway"] == "g2")
+        cluster.up()
+        deadline = time.monotonic() + 8
+        while (state := cluster.guest("shop")["state"]) != "serving" and time.monotonic() < deadline:
+            time.sleep(0.2)
+        demand(state == "serving", f"after 8 s the guest is {state}")
