@@ -23,7 +23,7 @@ namespace tercet::front {
 class KeyShares {
  public:
   // Counts a request with an ordinary key. False if its source has had its share.
-  bool take(const GuestSpec& spec, net::Source source, RealTime now) {
+  bool take(const GuestSpec& spec, net::ClientSource source, RealTime now) {
     const uint64_t share = (uint64_t{spec.key_limit} + spec.key_history) / 64;
     if (share == 0) return false;
     const Duration price = spec.key_lifetime / static_cast<int64_t>(share);
@@ -38,7 +38,7 @@ class KeyShares {
   }
 
  private:
-  std::atomic<RealTime>& counter(GuestId guest, net::Source source, int which) {
+  std::atomic<RealTime>& counter(GuestId guest, net::ClientSource source, int which) {
     return paid_at_[absl::HashOf(guest.value, source, which) % paid_at_.size()];
   }
 

@@ -43,7 +43,7 @@ class Connection {
   virtual RealTime buffering_since() const = 0;
 
   std::list<std::shared_ptr<Connection>>::iterator place;  // The owner's to use.
-  net::Source source = net::Source::kUnknown;
+  net::ClientSource source = net::ClientSource::kUnknown;
 };
 
 // What a connection needs of its server.

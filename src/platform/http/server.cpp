@@ -95,7 +95,7 @@ class TcpServer final : public Server, private ConnectionOwner {
     ++counters_.connections;
     if (connections_.empty()) schedule_sweep();
     ConnectionOwner& owner = *this;
-    const net::Source source = stream->source;
+    const net::ClientSource source = stream->source;
     stream = std::make_unique<net::SlicedStream>(loop_, std::move(stream));
     connections_.push_back(std::make_shared<ServerConnection>(loop_, owner, limits_,
                                                               ++port_.accepted, std::move(stream)));
@@ -160,7 +160,7 @@ class TcpServer final : public Server, private ConnectionOwner {
   void evict_idlest() {
     std::vector<std::shared_ptr<Connection>> all(connections_.begin(), connections_.end());
     const auto spared = all.begin() + 1 + all.size() / 64;
-    std::map<net::Source, size_t> counts;
+    std::map<net::ClientSource, size_t> counts;
     for (const auto& each : all) ++counts[each->source];
     std::erase_if(counts, [&](const auto& count) { return count.second <= all.size() / 8; });
     std::ranges::nth_element(all, spared - 1, {}, [&](const auto& each) {

@@ -41,7 +41,7 @@ class Responder {
   void wind_down() const;
   // From the handler. A request that had to wait for room or for its turn arrives when it has them.
   Arrival arrival() const;
-  net::Source source() const;
+  net::ClientSource source() const;
   // From the handler, once: the request's body, to keep. The request's own view of it then ends.
   SharedBytes take_body() const;
   // The client has closed its side of the connection, or has cancelled this request.

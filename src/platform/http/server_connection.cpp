@@ -65,9 +65,9 @@ void Responder::wind_down() const {
   if (const auto connection = alive_.lock()) connection->wind_down();
 }
 
-net::Source Responder::source() const {
+net::ClientSource Responder::source() const {
   const Connection* connection = peek();
-  return connection ? connection->source : net::Source::kUnknown;
+  return connection ? connection->source : net::ClientSource::kUnknown;
 }
 
 Arrival Responder::arrival() const {

@@ -2,7 +2,7 @@
 
 namespace tercet::net {
 
-void HandshakeQueue::begin(Step step, Source source) {
+void HandshakeQueue::begin(Step step, ClientSource source) {
   if (waiting_ == kMaxWaiting) {
     loop_.defer([oldest = take(*ranks_.rbegin(), /*newest=*/false)] {
       if (!oldest.owner.expired()) oldest.turn_away();
@@ -18,7 +18,7 @@ void HandshakeQueue::begin(Step step, Source source) {
 }
 
 HandshakeQueue::Step HandshakeQueue::take(Rank rank, bool newest) {
-  const auto source = std::get<Source>(rank);
+  const auto source = std::get<ClientSource>(rank);
   Line& line = lines_.at(source);
   Step step = std::move(newest ? line.steps.back() : line.steps.front());
   newest ? line.steps.pop_back() : line.steps.pop_front();

@@ -35,7 +35,7 @@ class HandshakeQueue : public std::enable_shared_from_this<HandshakeQueue> {
   explicit HandshakeQueue(EventLoop& loop, Hold hold = nullptr)
       : loop_(loop), hold_(std::move(hold)) {}
 
-  void begin(Step step, Source source = Source::kUnknown);
+  void begin(Step step, ClientSource source = ClientSource::kUnknown);
   // A connection has one step at a time, which bounds these.
   void resume(Step step);
   // For the flight that a step has made.
@@ -46,9 +46,9 @@ class HandshakeQueue : public std::enable_shared_from_this<HandshakeQueue> {
     std::deque<Step> steps;
     int64_t newest = 0;  // Of `arrivals_`.
   };
-  using Rank = std::tuple<size_t, int64_t, Source>;
+  using Rank = std::tuple<size_t, int64_t, ClientSource>;
 
-  static Rank rank_of(Source source, const Line& line) {
+  static Rank rank_of(ClientSource source, const Line& line) {
     return {line.steps.size(), -line.newest, source};
   }
   Step take(Rank rank, bool newest);
@@ -57,7 +57,7 @@ class HandshakeQueue : public std::enable_shared_from_this<HandshakeQueue> {
   EventLoop& loop_;
   const Hold hold_;
   std::deque<Step> begun_;
-  std::map<Source, Line> lines_;
+  std::map<ClientSource, Line> lines_;
   std::set<Rank> ranks_;  // Of those.
   size_t waiting_ = 0;
   int64_t arrivals_ = 0;

@@ -9,9 +9,9 @@
 namespace tercet::net {
 
 // An IPv4 address, or the /64 of an IPv6 one, since a client may have all of that.
-enum class Source : uint64_t { kUnknown };
+enum class ClientSource : uint64_t { kUnknown };
 
-inline Source source_of(const sockaddr_in6& peer) {
+inline ClientSource source_of(const sockaddr_in6& peer) {
   uint64_t bits = 0;
   if (peer.sin6_family == AF_INET) {
     sockaddr_in old{};
@@ -22,7 +22,7 @@ inline Source source_of(const sockaddr_in6& peer) {
   } else {
     std::memcpy(&bits, &peer.sin6_addr, sizeof bits);
   }
-  return Source{bits};
+  return ClientSource{bits};
 }
 
 }  // namespace tercet::net

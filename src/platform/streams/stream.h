@@ -71,7 +71,8 @@ class Stream {
   // Tells the peer, after the backlog, that no more will come.
   virtual void finish() = 0;
 
-  Source source = Source::kUnknown;  // Set only in the layer that an Acceptor hands over.
+  ClientSource source =
+      ClientSource::kUnknown;  // Set only in the layer that an Acceptor hands over.
 };
 
 }  // namespace tercet::net

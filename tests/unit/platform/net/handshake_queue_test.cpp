@@ -55,7 +55,7 @@ TEST_F(HandshakeQueueTest, TheOldestIsTurnedAwayWhenTooManyWait) {
 TEST_F(HandshakeQueueTest, AStormFromOneSourceTurnsNoOtherAway) {
   constexpr size_t kOther = 1'000'000;
   begin_many(100);
-  queue->begin(step(kOther), Source{7});
+  queue->begin(step(kOther), ClientSource{7});
   begin_many(2 * HandshakeQueue::kMaxWaiting);
   ASSERT_TRUE(eventually([&] { return std::ranges::count(done, kOther) > 0; }));
   EXPECT_THAT(turned_away, Not(Contains(kOther)));
