@@ -47,7 +47,7 @@ def _roll(old, new, faults):
     cluster.release = new
     for controller in cluster.controllers:
         _restart(faults, controller)
-    rest = machines + [[gateway] for gateway in cluster.gateways]
+    rest = machines + [[node] for node in cluster.gateways + cluster.archivers]
     faults.grow(gateways=len(cluster.gateways) + 1)
     for nodes in faults.random.sample(rest, len(rest)):
         _restart(faults, *nodes)
@@ -70,6 +70,7 @@ def run(old, build, folder, seed, names, rate, cluster_options):
     cluster.release, cluster.archivers = old, []
     with recording(folder) as writer, bystanders.issuer(writer) as origin, \
             cluster.running(*cluster_options):
+        cluster.archivers = [archiver["id"] for archiver in cluster.status().get("archivers", [])]
         guests = [replace(guest, may_repeat_calls=False) for guest in lasting_guests(rate, origin)]
         for guest in guests:
             cluster.deploy(guest, "--allow-call", origin)
