@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import time
 
 from harness import wait_until
 from ledgers import LARGE, PAYMENTS, LargeLedgerTest
@@ -87,6 +88,73 @@ class EmptyDisks(RefillTest):
         self.launch("a1")
         rolled = cluster.run("roll", "--machine=m2", "--run=false", "--patience=1s", check=False)
         self.assertRefused(rolled, "a1 has yet to fetch")
+
+
+class MissedEvents(RefillTest):
+    def replace_disks_at_a_new_site(self):
+        self.lose_site()
+        self.open_new_site("a1", "a2", "a3")
+        self.restart("a3")
+        for archiver in ("a1", "a2", "a3"):
+            self.empty(archiver)
+            self.restart(archiver)
+
+    def test_a_stop_that_one_archiver_missed_is_refilled_at_the_next_site(self):
+        self.start(hosts=3, archivers=3).deploy("till")
+        self.pay()
+        self.await_archived()
+        self.end("a3")
+        self.cluster.run("stop", "till", "--yes")
+        self.replace_disks_at_a_new_site()
+        self.assertRestores(1)
+
+    def test_so_is_one_that_no_archiver_saw_in_etcd(self):
+        self.start(hosts=3, archivers=3).deploy("till")
+        self.pay()
+        self.await_archived()
+        for archiver in ("a1", "a2", "a3"):
+            self.cluster.admin(archiver, "PUT", "/v1/fault", {"cut_etcd": True})
+        self.cluster.run("stop", "till", "--yes")
+        self.replace_disks_at_a_new_site()
+        self.assertRestores(1)
+
+    def test_an_earlier_copy_of_its_own_folder_is_no_witness(self):
+        self.start(hosts=3, archivers=3).deploy("till")
+        self.await_archived()
+        self.end("a1")
+        shutil.copytree(self.archive_of("a1"), self.cluster.folder / "old")
+        self.launch("a1")
+        self.end("a3")
+        self.pay()
+        self.cluster.run("stop", "till", "--yes")
+        wait_until("etcd has its mark", lambda: self.etcd().items("/tercet/state/last-blocks/a1"))
+        self.end("a2")
+        self.empty("a1")
+        (self.cluster.folder / "old").rename(self.archive_of("a1"))
+        self.launch("a1", "a3")
+        self.assertRefused(self.restore(), "1 of the 3 archivers")
+        self.launch("a2")
+        self.assertRestores(1)
+
+    def test_a_refill_keeps_the_history_that_its_source_missed(self):
+        cluster = self.start(hosts=3, archivers=3)
+        cluster.deploy("till", "payments", "--retention-hours=1", "--archive=all")
+        self.await_archived()
+        self.end("a1")
+        self.pay()
+        moment = int(time.time()) + 2
+        wait_until("the moment is past", lambda: time.time() > moment + 1)
+        self.pay()
+        cluster.run("restore", "till", "--from-archive", "--replace")
+        self.launch("a1")
+        self.await_archived()
+        self.end("a3")
+        self.pay()
+        cluster.run("stop", "till", "--yes")
+        self.end("a2")
+        self.launch("a3")
+        self.await_line("a3", "fetched the stopped guest till from a1")
+        self.assertRestores(1, time.strftime("--until=%Y-%m-%dT%H:%M:%SZ", time.gmtime(moment)))
 
 
 class Rot(RefillTest):

@@ -321,7 +321,9 @@ AskSuccessions::Answer Archiver::find_successions(const AskSuccessions& asked) c
     const auto range =
         asked.until ? store_->catalog().range_through(succession, *asked.until) : std::nullopt;
     summary.has_the_time = range.has_value();
-    if (range) summary.replayable = range->end;
+    if (!range) continue;
+    summary.replayable = range->end;
+    summary.is_copy = range->run->is_copy;
   }
   return found;
 }

@@ -15,6 +15,12 @@ WallTime oldest_base_of(std::span<const LogRun> runs) {
   return oldest;
 }
 
+bool is_covered_by(const LogRun& run, const LogRun& other) {
+  return other.spec.id == run.spec.id && other.end() >= run.end() && !other.bases.empty() &&
+         other.bases.front().checkpoint.index <= run.bases.front().checkpoint.index &&
+         (run.is_copy || !other.is_copy);
+}
+
 }  // namespace
 
 Refiller::Refiller(Dependencies parts)
@@ -101,6 +107,7 @@ void Refiller::plan(const ArchiverPoll::Answers<AskUnlisted>& answers) {
   for (const auto& [peer, copies] : answers) {
     for (const CopySummary& copy : copies) jobs_[copy.succession].copies.push_back({peer, copy});
   }
+  learn_of_missed_stops();
   // Ages grow only with each catalog. So archivers would hand a guest back and forth for ever, if
   // they fetched one that their next catalog drops.
   std::erase_if(jobs_, [this](const auto& job) {
@@ -115,6 +122,27 @@ void Refiller::plan(const ArchiverPoll::Answers<AskUnlisted>& answers) {
     });
   }
   work();
+}
+
+// A lost site's etcd will never tell of them. A continuation that it listed has left its seal here.
+void Refiller::learn_of_missed_stops() {
+  for (SiteRecords& former : parts_.site.former_sites()) {
+    const auto was_stopped = [this](const SiteRecords::Guest& guest) {
+      if (!jobs_.contains(guest.succession) || is_in_use(guest.succession)) return false;
+      const Succession* own = parts_.store.catalog().find(guest.succession);
+      const LogRun* last = own && !own->runs.empty() ? &own->runs.back() : nullptr;
+      const ReplayPoint known =
+          std::max(last ? last->end() : ReplayPoint{}, ReplayPoint{own ? own->generation : 0});
+      if (std::ranges::none_of(jobs_.at(guest.succession).copies, [&](const PeerCopy& each) {
+            return each.copy.is_stopped && !each.copy.roster.ids.empty() &&
+                   each.copy.replayable >= known;
+          }))
+        return false;
+      if (last) parts_.store.record(StopNotice{guest.succession, last->spec.id});
+      return true;
+    };
+    if (std::erase_if(former.guests, was_stopped) > 0) parts_.store.record(std::move(former));
+  }
 }
 
 void Refiller::work() {
@@ -182,17 +210,16 @@ Result<> Refiller::adopt(const Job& job, const PeerCopy& source, StoredRuns stor
       adopted.notes.stopped_for = std::min(adopted.notes.stopped_for, copy.stopped_for);
   }
   adopted.unlisted_since = parts_.loop.wall_time() - adopted.notes.stopped_for;
+  // The witnesses have been asked only where the succession ends, and not where earlier runs do.
+  for (LogRun& run : stored.runs) run.is_copy = !terms->vouches || run.end() < stored.replayable;
+  // The other archiver may have been down for a part of the history.
   if (const Succession* own = catalog.find(id)) {
     for (const LogRun& run : own->runs) {
-      if (oldest_base_of({&run, 1}) < source.copy.oldest && !parts_.scrubber.is_damaged(run) &&
-          !parts_.cold.lacks_pages_of(run))
+      if (!run.bases.empty() && run.end() <= stored.replayable &&
+          !parts_.scrubber.is_damaged(run) && !parts_.cold.lacks_pages_of(run) &&
+          std::ranges::none_of(stored.runs, std::bind_front(is_covered_by, std::cref(run))))
         adopted.kept.push_back(run.number);
     }
-  }
-  // The witnesses have been asked only where the succession ends, and not where earlier runs do.
-  for (LogRun& run : stored.runs) {
-    const ReplayPoint end{run.spec.archive.value.generation, run.last_epoch, run.last};
-    run.is_copy = !terms->vouches || end < stored.replayable;
   }
   parts_.log(fmt::format("fetched the stopped guest {} from {}{}", stored.runs.back().spec.name,
                          source.peer.id,

@@ -47,6 +47,7 @@ class Refiller {
   bool is_in_use(GuestId succession) const;
   void begin_round();
   void plan(const ArchiverPoll::Answers<AskUnlisted>& answers);
+  void learn_of_missed_stops();
   void work();
   // False if that copy has nothing to give.
   bool begin_fetch(const Job& job, const PeerCopy& source);

@@ -1,5 +1,7 @@
 #include "archiver/core/site_watcher.h"
 
+#include <absl/strings/numbers.h>
+
 #include "archiver/store/sealed_file.h"
 #include "cluster/archive/site_list.h"
 #include "cluster/membership/module_fetcher.h"
@@ -14,7 +16,13 @@ namespace {
 namespace keys = cluster::keys;
 
 constexpr Duration kRegisterPeriod = 1s;
+constexpr Duration kPublishPeriod = 5s;
 constexpr Duration kRememberPeriod = 100ms;
+
+// Only that archiver reads or writes it.
+std::string last_block_key(const std::string& archiver) {
+  return keys::kState + "last-blocks/" + archiver;
+}
 
 cluster::MemoryPlace place_in(ArchiveStore& store) {
   const auto decrypt = [key = store.key()](ByteView sealed) -> Result<Bytes> {
@@ -72,6 +80,7 @@ void SiteWatcher::register_self() {
   register_timer_->set(context_.loop.now() + kRegisterPeriod);
   // The leader's pulse changes several times a second, unless the watch has stalled.
   if (std::exchange(last_revision_, mirror_.revision()) == mirror_.revision()) mirror_.refresh();
+  if (context_.loop.now() >= published_at_ + kPublishPeriod) publish_last_block();
   if (is_registered()) return;
   const auto ignore = [](const Result<Store::Outcome>&) {};
   context_.store.commit({.writes = {{own_key_, own_record_}}}, ignore);
@@ -79,7 +88,32 @@ void SiteWatcher::register_self() {
       {{{keys::kSite, 0}}, {{keys::kSite, to_hex(context_.loop.random_bytes(8))}}}, ignore);
 }
 
+// Nothing in a folder shows that it is an earlier copy, which lacks what this archiver has
+// confirmed since. A feed makes up for that, but a stopped guest has none.
+void SiteWatcher::check_age_of_folder() {
+  const std::optional<uint64_t> own = std::exchange(unchecked_block_, std::nullopt);
+  uint64_t published = 0;
+  if (!own ||
+      !absl::SimpleAtoi(mirror_.get(last_block_key(self_.id)).value.value_or(""), &published) ||
+      *own >= published)
+    return;
+  for (const auto& [id, succession] : store_.catalog().successions()) {
+    if (!succession.runs.empty() && !fed_at_start_.contains(id)) store_.record(StopVouching{id});
+  }
+}
+
+void SiteWatcher::publish_last_block() {
+  if (!has_current_peers_ || !is_registered()) return;
+  published_at_ = context_.loop.now();
+  const std::string key = last_block_key(self_.id), block = std::to_string(store_.last_block());
+  if (mirror_.get(key).value == block) return;
+  store_.when_durable([&etcd = context_.store, key, block] {
+    etcd.commit({.writes = {{key, block}}}, [](const Result<Store::Outcome>&) {});
+  });
+}
+
 void SiteWatcher::follow(const std::vector<Store::Item>& changes) {
+  check_age_of_folder();
   follow_lasting(changes);
   bool has_changed = false;
   for (const Store::Item& item : changes) {
@@ -122,6 +156,7 @@ WallTime SiteWatcher::latest_calendar() const {
 }
 
 void SiteWatcher::on_fed(const GuestSpec& spec) {
+  if (unchecked_block_) fed_at_start_.insert(succession_of(spec));
   const SiteRecords::Guest guest{spec.name, succession_of(spec)};
   const SiteRecords* present = nullptr;
   for (const auto& [id, each] : store_.catalog().sites()) {
@@ -145,6 +180,8 @@ void SiteWatcher::on_fed(const GuestSpec& spec) {
 }
 
 void SiteWatcher::on_stopped(const StopNotice& stop) {
+  store_.record(stop);
+  publish_last_block();
   if (stop.revision <= mirror_.revision()) return;
   unseen_stops_.push_back(stop);
   record_site();

@@ -46,6 +46,8 @@ class SiteWatcher {
 
   void follow(const std::vector<Store::Item>& changes);
   void register_self();
+  void check_age_of_folder();
+  void publish_last_block();
   void follow_lasting(const std::vector<Store::Item>& changes);
   void remember();
   void record_site();
@@ -60,6 +62,9 @@ class SiteWatcher {
   Bytes own_record_;
   bool has_current_peers_ = false;
   ArchiveStore& store_;
+  std::optional<uint64_t> unchecked_block_ = store_.last_block();  // The last, as it started.
+  std::set<GuestId> fed_at_start_;                                 // Before that was checked.
+  RealTime published_at_;
   const Seal seal_;
   std::map<std::string, ListedGuest> guests_;
   bool has_unseen_ = false;

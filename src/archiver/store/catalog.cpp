@@ -145,6 +145,12 @@ void Catalog::apply(CatalogChange change) {
           },
           [&](AddBase& added) { add_base(std::move(added)); },
           [&](AdoptRuns& adopted) { adopt_runs(std::move(adopted)); },
+          [&](const StopNotice& stop) {
+            if (find(stop.succession)) succession(stop.succession).notes.stopped = stop.guest;
+          },
+          [&](const StopVouching& old) {
+            for (LogRun& run : succession(old.succession).runs) run.is_copy = true;
+          },
           [&](const AskSeal& seal) {
             uint64_t& generation = succession(seal.succession).generation;
             generation = std::max(generation, seal.generation);
@@ -191,10 +197,16 @@ void Catalog::add_base(AddBase added) {
 void Catalog::adopt_runs(AdoptRuns adopted) {
   Succession& own = succession(adopted.succession);
   uint64_t number = own.runs.empty() ? 0 : own.runs.back().number;
-  std::erase_if(own.runs, [&](const LogRun& run) {
-    return std::ranges::count(adopted.kept, run.number) == 0;
-  });
-  for (LogRun& run : adopted.runs) own.runs.emplace_back(std::move(run)).number = ++number;
+  // Of the runs that have a moment, the last is asked. That must be the longest, and a witness.
+  const auto rank = [](const LogRun& run) { return std::pair(run.end(), !run.is_copy); };
+  for (LogRun& run : own.runs) {
+    if (std::ranges::count(adopted.kept, run.number) == 0) continue;
+    const auto later = std::ranges::find_if(
+        adopted.runs, [&](const LogRun& other) { return rank(other) >= rank(run); });
+    adopted.runs.insert(later, std::move(run));
+  }
+  own.runs = std::move(adopted.runs);
+  for (LogRun& run : own.runs) run.number = ++number;
   own.generation = std::max(own.generation, adopted.generation);
   own.notes = std::move(adopted.notes);
   own.unlisted_since = adopted.unlisted_since;
@@ -399,7 +411,7 @@ std::set<std::string> Catalog::files_of(const Succession& succession) const {
 std::optional<ReplayRange> Catalog::range_from(const LogRun& run, const ReplayBase& base) const {
   const auto is_stored = [&](const std::string& module) { return blobs_.contains(module); };
   if (!std::ranges::all_of(base.modules, is_stored)) return std::nullopt;
-  ReplayPoint end{run.spec.archive.value.generation, run.last_epoch, run.last};
+  ReplayPoint end = run.end();
   for (const LoggedUpgrade& upgrade : run.upgrades) {
     if (upgrade.index < base.checkpoint.index || is_stored(upgrade.module)) continue;
     end = {end.generation, upgrade.epoch_before, upgrade.index - 1};

@@ -61,6 +61,7 @@ struct LogRun {
   ClosedLog open;                           // What those will be, but for the file.
 
   WallTime ends_at() const { return calendar_origin + last_anchor.time_since_epoch(); }
+  ReplayPoint end() const { return {spec.archive.value.generation, last_epoch, last}; }
   uint64_t log_size_from(Index index) const;
 
   TERCET_FIELDS(number, spec, first, whole_at, last, last_epoch, last_mac, last_anchor,
@@ -142,13 +143,21 @@ struct AdoptRuns {
   uint64_t generation = 0;
   SuccessionNotes notes;
   WallTime unlisted_since;
-  std::vector<uint64_t> kept;  // The numbers of own runs that stay, as they go further back.
+  std::vector<uint64_t>
+      kept;  // The numbers of own runs that stay. None ends after the last of `runs`.
   std::vector<LogRun> runs;
   TERCET_FIELDS(succession, generation, notes, unlisted_since, kept, runs)
 };
 
-using CatalogChange = std::variant<BeginRun, AppendEntries, ReviseSpec, AddBase, AskSeal,
-                                   StoredBlob, SiteRecords, EndRun, SetRoster, AdoptRuns>;
+// The folder has turned out to be an old one.
+struct StopVouching {
+  GuestId succession;
+  TERCET_FIELDS(succession)
+};
+
+using CatalogChange =
+    std::variant<BeginRun, AppendEntries, ReviseSpec, AddBase, AskSeal, StoredBlob, SiteRecords,
+                 EndRun, SetRoster, AdoptRuns, StopNotice, StopVouching>;
 
 // From a base, as far as the log and the modules go. Valid until the catalog changes.
 struct ReplayRange {
