@@ -8,7 +8,7 @@ A model that wrote none of these changes read every removed or changed line of `
 | --- | --- | --- |
 | `OneHostsBits.OncePaidOffLetTwoSlowDisksMoveTheMedianAgain` | It fails in format 5, where a new message shifts the draws, and is skipped there. Its replacement excuses one round that ran up 16 bits, and allows 13 good rounds for over 50 late medians, not 10. But each needs four, not one. | Acceptable, though not as strict in every way. A median that stayed put after a paid debt would still fail it in the second round. Its author saw the old test fail for 5 seeds of 12 without that message. The figure of four comes from the runs, and not from a rule. |
 | `NoRoom.TimersThatFailBackOffAndLetALaterOnePurge` | A file first takes 11 blocks, since commits [no longer leave 12](bugs/full-store-charges-without-end.md). Its checks are the same. | Another model read this one, and accepts it: the test is new, and the fill only sets its scene. Its author tried 20 fills: at 9 the timers all succeed, so that there is no back-off to see. The test that follows it has that case. |
-| `test_local_time_follows_tz` | An unknown zone must give UTC and a line in the log, where it had to stop the start. | Changed after this reading, [by design](bugs/go-ignores-its-time-zone.md). |
+| `test_local_time_follows_tz` | An unknown zone must give UTC and a line in the log, where it had to stop the start. | Another model read this one: less strict, and rightly. The test is new, and its refusal [broke programs that ran on 0.2.0](bugs/go-ignores-its-time-zone.md). Native Go gives UTC too. The check of a known zone is the same, and both the time and the log's line are demanded. |
 | Five tests of `stranded_test.cpp` | They run in format 4 at most. | They stranded their gateway by K2, which format 5 mends. There, only the tests of a very long pause still have a stranded one. |
 | Two of `cluster.forks`, and `_review` in `tests/promises` | They use a later key or `--accept-keys`, where they demanded that a fresh UUIDv7 be served right after `--release`. | That demand was [the bug](bugs/fast-clients-repeat-charges-after-a-restore.md). `ForkedBackups` checks both sides of the five minutes. But the promise check no longer runs a plain `--release`. |
 | `Credentials.AnHonestRetryMayChangeAllElse` | The retry changes a nonce, and no longer a signature. | Narrower by [design](bugs/unsigned-repeat-gets-a-signers-reply.md). `KeysOfCallers` has the signatures. |
@@ -49,7 +49,25 @@ Also, `promises.roll` still starts from format 3, so no roll from 0.2.0 has its 
 | `OperatorsRace`, of three revocations | It no longer awaits a revoked host's exit. The test is new. | Its assertion is the same. |
 | `NoRoomInTheOutbox` | It tries eight fills, since one passed without the mend. The test is new. | Stricter |
 | `BrokenFetches`, of a host that restarts | It goes on watching connections during the restart. The test is new. | Another model read this one: its assertions are the same. |
+| `tests/s3/seaweed.py` | It keeps the store's ports bound while that starts. | Another model read this one and those below: as strict. No check, limit or wait changed. |
+| Two open tests of `StoppedGuests` | They are plain tests in `cluster.archive_refills`. The first waits until the status stops saying `refilling`, and not for two catalogs. | As strict. It gives the system as long as it asks for, as `tercet roll` does, and now checks the payments too. |
+| The open test of `CopiesInS3` | Its scene is a plain test, `Stops`. The open one has S3 fail. | Stricter |
+| Two open tests of `cluster.open_restore` | Their scenes are plain tests in `cluster.fork_jobs` and `cluster.moves`. The open ones have a job that dawdles, and a copied file. | Stricter |
+| `test_a_key_outlives_restarts_and_a_restore…` | It makes a second final backup for its second cluster. | As strict. It had relied on K22, and its checks are the same. |
+| Three tests of damaged archives | They damage two places, since parity mends one. | As strict. Their checks are the same, and a new test demands that one place be mended. |
 | Planted bugs | Their edits follow moved code. | As strict |
+
+## Sentences that might weaken a promise
+
+A model that wrote none of these compared each with 7e8ce1c3.
+
+| page | words | verdict |
+| --- | --- | --- |
+| guarantees.md, 9 | A node "must have heard of a change or a stop" | No weaker. The old limit had every change, and a stop "while two of its hosts were away" besides, whoever had heard of it. An archiver now counts too, and the case is a known issue. |
+| promises.md | "The results are for format 5" | No promise is weaker, for guarantees.md has no such condition. But it could be read as one, and *Held* says nothing of a roll. The page now says that the promises are made for every format. |
+| guarantees.md, upgrades | With a new token, "callers are refused meanwhile" | **Weaker** than P55, that an upgrade refuses no request. It is the price of [a mend](bugs/upgraded-guest-takes-a-caller-with-no-token.md) of something worse, and is now a known issue too. |
+| guest-interface.md | A caller's clock is slow under every hold | **Weaker** than P15. It was undone with its mend. |
+| archive.md | A guest comes back if S3 takes over 10 s to get its stop | Stronger than before, and still a known issue |
 
 ## Outside scripts that no longer pass
 

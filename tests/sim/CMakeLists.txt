@@ -93,10 +93,11 @@ add_test(NAME sim.large-rot COMMAND simulate --large --story rot-meets-a-transfe
 add_test(NAME sim.key-behind-bodies
          COMMAND simulate --story key-behind-bodies-briefly --first 7000001 --seeds 2)
 foreach(story key-by-a-reset key-by-overruns key-under-the-strain key-behind-a-start
-              key-within-a-start key-behind-a-backlog key-far-under-the-strain)
+              key-within-a-start key-behind-a-backlog)
   add_test(NAME sim.${story} COMMAND simulate --story ${story}-briefly --first 2 --seeds 1)
 endforeach()
-foreach(story key-on-any-rung key-by-the-prices key-in-a-rush-of-three heavy-on-a-noisy-host)
+foreach(story key-on-any-rung key-by-the-prices key-far-under-the-strain key-in-a-rush-of-three
+              heavy-on-a-noisy-host)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --first 2 --seeds 1)
 endforeach()
 foreach(story key-by-a-pause key-by-a-crash)
@@ -189,6 +190,8 @@ foreach(story two-gateways-cut-from-the-hosts start-on-a-cut-gateway gateway-cut
 endforeach()
 add_test(NAME sim.zone-lost-with-little-cpu
          COMMAND simulate --story zone-lost-with-little-cpu --seeds 2)
+tercet_open_bug(zone-lost-with-less-cpu "every guest to serve"
+                --story zone-lost-with-less-cpu --seeds 2)
 foreach(story rival-commands
               site-lost fork-reviewed original-cut-off restores-race stop-and-restore one-archiver-lost archive-rots
               archive-rots-before-a-stop replacement-disturbed stop-meets-a-new-gateway)

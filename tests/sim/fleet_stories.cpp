@@ -18,13 +18,12 @@ Simulation::Setup draw_zoned_setup(uint64_t seed, size_t hosts, size_t gateways,
   return setup;
 }
 
-}  // namespace
-
-uint64_t zone_lost_with_little_cpu(uint64_t seed, bool tracing) {
+uint64_t lose_a_zone(uint64_t seed, bool tracing, int slowness) {
   Simulation run(seed, tracing, draw_zoned_setup(seed, 120, 15, 360));
   run.fleet.stop_recording();
   run.pass(4s);
-  run.world.fabric.cpu = {.per_message = 50us, .per_kib = 100us, .per_handshake = 4ms};
+  run.world.fabric.cpu = {
+      .per_message = slowness * 50us, .per_kib = slowness * 100us, .per_handshake = slowness * 4ms};
 
   size_t needed = 0, made = 0;
   std::map<GuestId, Epoch> epochs;
@@ -51,6 +50,16 @@ uint64_t zone_lost_with_little_cpu(uint64_t seed, bool tracing) {
   if (5 * made > 6 * needed)
     run.narration.violation("{} moves were made, where {} were needed", made, needed);
   return run.narration.fingerprint();
+}
+
+}  // namespace
+
+uint64_t zone_lost_with_little_cpu(uint64_t seed, bool tracing) {
+  return lose_a_zone(seed, tracing, 1);
+}
+
+uint64_t zone_lost_with_less_cpu(uint64_t seed, bool tracing) {
+  return lose_a_zone(seed, tracing, 2);
 }
 
 uint64_t leader_out_of_reach(uint64_t seed, bool tracing) {

@@ -8,6 +8,8 @@ namespace tercet::sim {
 // One of three zones dies, and all that is left shares one slow processor. Every guest must serve
 // again, with at most a fifth more moves than are needed.
 uint64_t zone_lost_with_little_cpu(uint64_t seed, bool tracing);
+// An open bug: if that processor is half as fast, some guests still wait after 30 s.
+uint64_t zone_lost_with_less_cpu(uint64_t seed, bool tracing);
 // The leader is mute, deaf or far from every node, but reaches etcd. Then a host dies.
 uint64_t leader_out_of_reach(uint64_t seed, bool tracing);
 // A seat dies, and one of the other two offers its learner an endless, wrong module.

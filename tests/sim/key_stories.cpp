@@ -692,7 +692,7 @@ uint64_t key_through_one_host(uint64_t seed, bool tracing) {
 }
 
 uint64_t key_through_one_host_briefly(uint64_t seed, bool tracing) {
-  return expect_no_key(seed, tracing, 3min);
+  return expect_no_key(seed, tracing, 6min);
 }
 
 uint64_t key_through_two_hosts(uint64_t seed, bool tracing) {

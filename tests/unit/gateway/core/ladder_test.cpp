@@ -1,4 +1,6 @@
 // The ladder, with the real gateway and hosts, over minutes and days of simulated time.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "stage.h"
@@ -133,6 +135,22 @@ TEST_F(GatewayFailures, DoNotCostAHighRungAgain) {
   ASSERT_GT(wait_on(spec.timing, report().rung), 1500ms);
   fail_over();
   EXPECT_LT(time_a_call(), 100ms);
+}
+
+// The leak meter charges stalls of only two hosts. That debt outlasts them, and the gateway too.
+TEST_F(GatewayFailures, OpenBugDoNotCostAHighRungAgainAfterStallsOfTwoHosts) {
+  if (test::tested_format() == Format::kThird) GTEST_SKIP() << "needs the meter of format 4";
+  bool always_came_down = true;
+  for (int stall = 0; stall < 5; ++stall) {
+    always_came_down &= comes_to([](const GuestReport& guest) { return guest.rung == 0; });
+    stall_under_load(1800ms);
+    send_steadily(400ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(always_came_down), "always_came_down");
+  ASSERT_GE(wait_on(spec.timing, report().rung), 512ms);
+  fail_over();
+  const Duration first_reply = time_a_call();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(first_reply, 100ms), "first_reply");
 }
 
 // Its one request keeps it busy for ten seconds, so its clock must jump.
