@@ -13,9 +13,9 @@ A model that wrote none of these changes read every removed or changed line of `
 | Two of `cluster.forks`, and `_review` in `tests/promises` | They use a later key or `--accept-keys`, where they demanded that a fresh UUIDv7 be served right after `--release`. | That demand was [the bug](bugs/fast-clients-repeat-charges-after-a-restore.md). `ForkedBackups` checks both sides of the five minutes. But the promise check no longer runs a plain `--release`. |
 | `Credentials.AnHonestRetryMayChangeAllElse` | The retry changes a nonce, and no longer a signature. | Narrower by [design](bugs/unsigned-repeat-gets-a-signers-reply.md). `KeysOfCallers` has the signatures. |
 | `test_sqlite` of `languages.ledgers` | It deploys with `--restart-on-crash`. | Needed by [design](bugs/log-file-lets-an-upgrade-empty-a-ledger.md). A crash there would now restart the guest, where it would have held it. |
-| The golden files | They hold format 5 in place of 4. | No file pins format 4's bytes. Only the roll from a real build of 0.2.0 checks them. |
+| The golden files | They hold format 5 in place of 4. | For a while no file pinned format 4's bytes. `tests/golden/format4` now does. |
 
-Also, `promises.roll` still starts from format 3, so no roll from 0.2.0 has its record checked against every promise.
+Also, `promises.roll` started only from format 3. `promises.roll.from-format-4` now starts from 0.2.0.
 
 ## Replaced, because they asserted a bug
 
@@ -55,6 +55,11 @@ Also, `promises.roll` still starts from format 3, so no roll from 0.2.0 has its 
 | Two open tests of `cluster.open_restore` | Their scenes are plain tests in `cluster.fork_jobs` and `cluster.moves`. The open ones have a job that dawdles, and a copied file. | Stricter |
 | `test_a_key_outlives_restarts_and_a_restore…` | It makes a second final backup for its second cluster. | As strict. It had relied on K22, and its checks are the same. |
 | Three tests of damaged archives | They damage two places, since parity mends one. | As strict. Their checks are the same, and a new test demands that one place be mended. |
+| `cluster.open_gateway`, `SmallBackups`' open test, and that of a store's one key | They are plain tests: `cluster.kinds_of_keys`, `HoldAllThatAPauseCanParkAndAreCountedForIt` and `LedgerInMemory`. | Stricter. The last demands a refusal where it demanded the bug. |
+| The open test of unmarked work | It uses `time.AfterFunc`, since a sleeping goroutine is now awaited. | Stricter, with the new plain test |
+| The open test of a deployment before a rebuild | It is a plain test in `cluster.witnesses`, which first awaits the hosts' exits. | Stricter than an expected failure, but its scene is narrower. A deployment before any host has tried to join is still a known issue. |
+| `sim.rival-commands` | Half of its seeds have a retention, and end with forks. `check_fork` skips the checker's own questions. | Its checks are stricter. But only half of its seeds now have the default retention. |
+| `StandingWaits` | Deleted | It went with its mend, which was undone. |
 | Planted bugs | Their edits follow moved code. | As strict |
 
 ## Sentences that might weaken a promise
@@ -67,6 +72,9 @@ A model that wrote none of these compared each with 7e8ce1c3.
 | promises.md | "The results are for format 5" | No promise is weaker, for guarantees.md has no such condition. But it could be read as one, and *Held* says nothing of a roll. The page now says that the promises are made for every format. |
 | guarantees.md, upgrades | With a new token, "callers are refused meanwhile" | **Weaker** than P55, that an upgrade refuses no request. It is the price of [a mend](bugs/upgraded-guest-takes-a-caller-with-no-token.md) of something worse, and is now a known issue too. |
 | guest-interface.md | A caller's clock is slow under every hold | **Weaker** than P15. It was undone with its mend. |
+| manifest.md | An upgrade turns off an `overlap` that the manifest leaves out | **Weaker** than P130, by design, since [keeping it charged twice](bugs/removed-overlap-stays-and-charges-twice.md). The changelog has it. |
+| upgrades.md | An upgrade that removes a secret does not overlap | **Weaker** than P94, by design. The changelog has it. |
+| archive.md | An open call is sent again within 45 and ten minutes, not any hour | No weaker: that hour was a most. |
 | archive.md | A guest comes back if S3 takes over 10 s to get its stop | Stronger than before, and still a known issue |
 
 ## Outside scripts that no longer pass

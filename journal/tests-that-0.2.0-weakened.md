@@ -16,7 +16,7 @@ An outside reading of 7e8ce1c3 listed the fault tests that had been loosened sin
 | row | test | result as it was | why not |
 | --- | --- | --- | --- |
 | K123 | `test_a_very_large_guest_loses_two_hosts_in_a_row`, less its wait for a reserve | It passed once. Three at once on two cores paused for 1.0, 1.6 and 2.1 s. | A busy machine decides it, with a mark or without. `sim.open-bug.large-guest-loses-two` shows the bug every time, and is the old `middling-guest-loses-two`. The runs of `sim.huge` were for the deleted reserve, and those of `sim.large` have the same stories. |
-| K127 | `key-in-a-rush` must get 256 bits | Fails, with 156. | It demands that an attack succeed, so it fails because less leaks. 128 bits are a whole key, and the leak is a known issue. TWOHOSTS |
+| K127 | `key-in-a-rush` must get 256 bits | Fails, with 156. | It demands that an attack succeed, so it fails because less leaks. 128 bits are a whole key, and the leak is a known issue. `key-through-two-hosts` passes with 256, but took 430 s and not 49, which a busy machine could stretch past its time limit. |
 | K130 | All slips together pass the burst by at most 7 | Seed 76 fails, of 100, in `same-slips` and `same-slips-with-calls`. Two other stories pass. | The 7 was the point of suspension, which was deleted. The promise is now in bits. The test is less strict all the same. |
 | K133 | With two slow hosts, the last median is late | Passes with `--release at-once`, where it never changed. Fails with the schedule. | The old test is wrong there: the rung's grace covers the slow hosts, so they propose the earliest time, and that is the median. The new one allows just that, and demands the debt for it. |
 | K142 | Go's busy workers at the default speed, with no retries | It passed 5 times of 5. Three at once on two cores, 6 of 9 got a 503. | A busy machine decides it: hosts that cannot keep up with the guest shed its requests. |

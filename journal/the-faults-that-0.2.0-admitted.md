@@ -1,6 +1,6 @@
 # The faults that 0.2.0 admitted
 
-A model read the documents, journal, tests and history of 7e8ce1c3, and numbered each fault that they admit. Of these 105, 10 are fixed and 95 are among the known issues. None was shown to be no bug.
+A model read the documents, journal, tests and history of 7e8ce1c3, and numbered each fault that they admit. Of these 105, 11 are fixed and 94 are among the known issues. None was shown to be no bug.
 
 Many that are listed are mended in part. The README's line says what is left, and a comment in its source has the number.
 
@@ -60,6 +60,8 @@ Many that are listed are mended in part. The README's line says what is left, an
 | K52 | The acquirer under overload | Listed under [the rest](../README.md#the-rest) |
 | K53 | Go with no SDK takes no request | Listed under [crashes and hangs](../README.md#crashes-and-hangs) |
 | K54 | A full store is stuck | Listed under [crashes and hangs](../README.md#crashes-and-hangs) |
+| K55 | Archivers fell minutes behind | Listed under [slow replies and pauses](../README.md#slow-replies-and-pauses) |
+| K56 | A pause of 17 s in the simulator | Listed under [slow replies and pauses](../README.md#slow-replies-and-pauses) |
 | K57 | One page rots twice | Listed under [crashes and hangs](../README.md#crashes-and-hangs) |
 | K58 | Commands and a dead leader | Listed under [crashes and hangs](../README.md#crashes-and-hangs) |
 | K59 | Slow revivals | Listed under [crashes and hangs](../README.md#crashes-and-hangs) |
@@ -94,7 +96,11 @@ Many that are listed are mended in part. The README's line says what is left, an
 | K88 | A fourth replica is taken | Listed under [slow replies and pauses](../README.md#slow-replies-and-pauses) |
 | K89 | Other pauses over 2 s | Listed under [slow replies and pauses](../README.md#slow-replies-and-pauses) |
 | K90 | Untraced pauses and shifts | Listed under [slow replies and pauses](../README.md#slow-replies-and-pauses) |
+| K91 | Two equal proposals decide | Listed under [the rest](../README.md#the-rest) |
+| K92 | A tenth of the fleet's rate | Listed under [the rest](../README.md#the-rest) |
+| K93 | 60 ordinary keys a second | Listed under [the rest](../README.md#the-rest) |
 | K94 | Go and JavaScript's rate | Listed under [the rest](../README.md#the-rest) |
+| K95 | Wrong bits are found late | Listed under [the rest](../README.md#the-rest) |
 | K96 | The meter delays honest guests | Listed under [slow replies and pauses](../README.md#slow-replies-and-pauses) |
 | K97 | Overload makes requests wait | Listed under [slow replies and pauses](../README.md#slow-replies-and-pauses) |
 | K98 | An upgrade holds requests | Listed under [slow replies and pauses](../README.md#slow-replies-and-pauses) |
@@ -102,3 +108,6 @@ Many that are listed are mended in part. The README's line says what is left, an
 | K100 | Requests failed in a rotation | Listed under [crashes and hangs](../README.md#crashes-and-hangs) |
 | K101 | Large bodies delay neighbours | Listed under [the rest](../README.md#the-rest) |
 | K102 | Healthy replicas are replaced | Listed under [slow replies and pauses](../README.md#slow-replies-and-pauses) |
+| K103 | The README denied losses | [Fixed](../README.md#known-issues) |
+| K104 | Open bugs lack tests | Listed [above them all](../README.md#known-issues) |
+| K105 | systemd and Grafana are untried | Listed under [the rest](../README.md#the-rest) |
