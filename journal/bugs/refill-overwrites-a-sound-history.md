@@ -6,7 +6,7 @@ Found by: a model that tested [the refill](../archivers-refill-each-other.md), w
 
 | how it showed | cause | mend |
 | --- | --- | --- |
-| `--until` gave 1 of 10 payments. | An archiver gave its whole run up for another's short one, and then counted as a witness of that end. | It keeps each sound run that the other's do not cover. It vouches by the run that has the moment. |
+| `--until` gave 1 of 10 payments. | An archiver gave its whole run up for another's short one, and then counted as a witness of that end. | It keeps each sound run that the other's do not cover. It is no witness of where a borrowed run ends. |
 | A card was charged twice. | An earlier copy of an archiver's own folder looked like a restart. | etcd has each archiver's last block. A folder that is behind that has mere copies. |
 | A roll waited for ever. | An archiver that had missed a stop listed the guest for a lost site, and so never offered it. | It learns of the stop from the others. |
 | A stopped guest was not refilled. | A stop's notice struck the guest off, and left no record. | The notice is recorded. |

@@ -323,7 +323,9 @@ AskSuccessions::Answer Archiver::find_successions(const AskSuccessions& asked) c
     summary.has_the_time = range.has_value();
     if (!range) continue;
     summary.replayable = range->end;
-    summary.is_copy = range->run->is_copy;
+    const LogRun& run = *range->run;
+    summary.is_copy |= run.is_copy && *asked.until > run.ends_at() &&
+                       std::ranges::count(succession.notes.borrowed_ends, run.end()) > 0;
   }
   return found;
 }

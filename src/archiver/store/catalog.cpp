@@ -197,6 +197,11 @@ void Catalog::add_base(AddBase added) {
 void Catalog::adopt_runs(AdoptRuns adopted) {
   Succession& own = succession(adopted.succession);
   uint64_t number = own.runs.empty() ? 0 : own.runs.back().number;
+  std::vector<ReplayPoint>& borrowed = adopted.notes.borrowed_ends;
+  borrowed = own.notes.borrowed_ends;
+  for (const LogRun& run : adopted.runs) {
+    if (run.is_copy && std::ranges::count(borrowed, run.end()) == 0) borrowed.push_back(run.end());
+  }
   // Of the runs that have a moment, the last is asked. That must be the longest, and a witness.
   const auto rank = [](const LogRun& run) { return std::pair(run.end(), !run.is_copy); };
   for (LogRun& run : own.runs) {

@@ -76,7 +76,9 @@ struct SuccessionNotes {
   Roster roster;
   Duration stopped_for{};  // While this archiver ran, by a clock that cannot be set.
   GuestId stopped;         // The last of its guests whose stop a site has recorded.
-  TERCET_FIELDS(roster, stopped_for, stopped)
+  // Of the runs that are only another archiver's word. To count them would count that one twice.
+  std::vector<ReplayPoint> borrowed_ends;
+  TERCET_FIELDS(roster, stopped_for, stopped, borrowed_ends)
 };
 
 struct Succession {
