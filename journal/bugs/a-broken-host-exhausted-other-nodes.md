@@ -8,7 +8,7 @@ Found by: a model's outside check of the limits that the documents admit.
 
 **Cause.** Each link was bounded, but not a peer. The decoder bounded the count of a list's items, and not their memory.
 
-**Mend.** `LinkRegister` holds each host to 256 links that it has dialled, and to 256 MiB in all its links. The link that goes over is closed. A `Decoder` refuses items that take more than 64 MiB and eight times its input. A host can still cost others CPU, claim saves and draw guests.
+**Mend.** `LinkRegister` holds each host to 256 links that it has dialled, and to 256 MiB in all its links. The link that goes over is closed. A message that a host may have sent is refused if its items would take more than 64 MiB and eight times its size. Stored data has no such bound. A host can still cost others CPU, claim saves and draw guests.
 
 **Test.** `LinkRegisterTest.AHost*`, `RejectsItemsThatWouldTakeFarMoreMemoryThanTheirBytes`
 

@@ -108,7 +108,7 @@ void Archiver::on_message(Connections::iterator connection, const SharedBytes& m
       connections_.erase(connection);
     return;
   }
-  const auto hello = decode<ArchiverHello>(message);
+  const auto hello = decode_message<ArchiverHello>(message);
   const bool is_first = !std::exchange(connection->has_asked, true);
   const bool stays = hello && hello->to == id_ &&
                      (is_first || asks_one_of<AskHealth, AskRoom, ReadFile>(*hello)) &&

@@ -99,7 +99,7 @@ void SnapshotFetch::on_message(const SharedBytes& message) {
   if (std::exchange(has_header_, true)) {
     base_.size += size;
     parts_.push_back(message);
-  } else if (const auto header = decode<host::TransferHeader>(message)) {
+  } else if (const auto header = decode_message<host::TransferHeader>(message)) {
     base_.checkpoint = header->checkpoint;
     base_.taken = loop_.wall_time();
     size = header->core_size / 32;  // The host checks all of its core before it sends any.

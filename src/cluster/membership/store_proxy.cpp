@@ -47,7 +47,7 @@ void StoreProxy::accept(std::unique_ptr<Link> link) {
   const auto greet = [this, number](const SharedBytes& message) {
     std::unique_ptr<Link> greeted = std::move(strangers_.extract(number).mapped());
     if (message.size() > kMaxCallSize) return;
-    const auto first = decode<ToController>(message);
+    const auto first = decode_message<ToController>(message);
     const auto* hello = first ? std::get_if<ProxyHello>(&*first) : nullptr;
     if (hello) serve(std::move(greeted), *hello);
   };
@@ -100,7 +100,7 @@ void StoreProxy::receive(const std::shared_ptr<Session>& session, const SharedBy
       session->waiting.size() == kMaxWaiting || session->watches.size() > kMaxWatches) {
     return close(*session);
   }
-  auto call = decode<ToProxy>(message);
+  auto call = decode_message<ToProxy>(message);
   if (!call) return close(*session);
   const uint64_t number = call->number;
   if (const auto* list = std::get_if<ListCall>(&call->body);

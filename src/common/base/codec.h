@@ -139,6 +139,15 @@ class Decoder {
   // SharedBytes fields become slices of `in`, not copies. `in` must outlive the decoder.
   explicit Decoder(const SharedBytes& in) : in_(in.view()), owner_(&in) {}
 
+  // For what a host may have sent. An item of a few bytes can take hundreds in memory, so one
+  // message could otherwise take gigabytes. Stored data has no such bound, since it must open
+  // whole.
+  static Decoder for_message(const SharedBytes& in) {
+    Decoder decoder(in);
+    decoder.room_for_items_ = (64 << 20) + 8 * in.size();
+    return decoder;
+  }
+
   bool ok() const { return ok_; }
   bool at_end() const { return in_.empty(); }
   ByteView rest() const { return in_; }
@@ -232,11 +241,6 @@ class Decoder {
   }
 
  private:
-  // An item of a few bytes can take hundreds in memory, so one message could otherwise take
-  // gigabytes.
-  static constexpr size_t kLeastRoomForItems = 64 << 20;
-  static constexpr size_t kRoomForItemsPerByte = 8;
-
   void get_items(auto& items) {
     items.clear();
     size_t left = length();
@@ -266,7 +270,7 @@ class Decoder {
   }
 
   ByteView in_;
-  size_t room_for_items_ = kLeastRoomForItems + kRoomForItemsPerByte * in_.size();
+  size_t room_for_items_ = SIZE_MAX;
   const SharedBytes* owner_ = nullptr;
   std::optional<Format> format_;
   bool ok_ = true;
@@ -285,13 +289,23 @@ Bytes encode(const Ts&... values) {
   return out;
 }
 
-// Empty unless `in` (a ByteView, Bytes or SharedBytes) is exactly one T.
-template <class T, class Source>
-std::optional<T> decode(const Source& in) {
-  Decoder decoder(in);
+// Empty unless what is left is exactly one T.
+template <class T>
+std::optional<T> decode_rest(Decoder decoder) {
   T value = decoder.take<T>();
   if (!decoder.ok() || !decoder.at_end()) return std::nullopt;
   return value;
+}
+
+// `in` is a ByteView, Bytes or SharedBytes.
+template <class T, class Source>
+std::optional<T> decode(const Source& in) {
+  return decode_rest<T>(Decoder(in));
+}
+
+template <class T>
+std::optional<T> decode_message(const SharedBytes& in) {
+  return decode_rest<T>(Decoder::for_message(in));
 }
 
 }  // namespace tercet

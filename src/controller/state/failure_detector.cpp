@@ -189,7 +189,7 @@ void FailureDetector::receive(uint64_t number, const SharedBytes& message) {
     lagged_at_ = context_.loop.now();
   }
   Connection& connection = connections_.at(number);
-  const auto decoded = decode<ToController>(message);
+  const auto decoded = decode_message<ToController>(message);
   if (decoded && !connection.hello && std::holds_alternative<ProxyHello>(*decoded)) {
     return proxy_.serve(std::move(connections_.extract(number).mapped().link),
                         std::get<ProxyHello>(*decoded));

@@ -37,7 +37,7 @@ bool TreeGiver::on_request(const SharedBytes& message, bool may_hold) {
       link_.backlog() > 2 * kRequestsInFlight * kLargestAnswers) {
     return false;
   }
-  auto names = decode<std::vector<cold::PageName>>(message);
+  auto names = decode_message<std::vector<cold::PageName>>(message);
   if (!names || names->empty() || names->size() > kNamesPerRequest) return false;
   if (!may_hold) {
     held_.reset();
@@ -93,7 +93,7 @@ class TreeFetch::Copier {
 
  private:
   bool add(const Exchange& exchange) {
-    const auto answers = decode<std::vector<ByteView>>(exchange.answers);
+    const auto answers = decode_message<std::vector<ByteView>>(exchange.answers);
     if (!answers || answers->size() != exchange.names.size()) return false;
     for (size_t at = 0; at < answers->size(); ++at) {
       if (!copy_->add(exchange.names[at], (*answers)[at])) return false;

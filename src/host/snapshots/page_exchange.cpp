@@ -21,7 +21,7 @@ PageGiver::PageGiver(Loop& loop, Link& link, TransferBudget& budget)
 bool PageGiver::on_request(const SharedBytes& message, const SnapshotStore* snapshots) {
   const bool has_read_its_answers = !is_answering_ && link_.backlog() <= kPagesAtOnce * kPageSize;
   if (!snapshots || !has_read_its_answers || message.size() > kPageSize) return false;
-  auto wanted = decode<storage::StoredPages>(message);
+  auto wanted = decode_message<storage::StoredPages>(message);
   if (!wanted || wanted->size() > kPagesAtOnce) return false;
   is_answering_ = true;
   const size_t most = (wanted->size() + 1) * kPageSize;

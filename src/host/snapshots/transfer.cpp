@@ -196,7 +196,7 @@ class Download::Attempt {
   }
 
   void on_header(const SharedBytes& message) {
-    const auto header = decode<TransferHeader>(message);
+    const auto header = decode_message<TransferHeader>(message);
     // Genesis needs no MAC, so no state may come under its name.
     const Index least = std::max(download_.order_.at_least, Checkpoint{}.index + 1);
     if (!header || header->checkpoint.index < least) return give_up();

@@ -96,7 +96,7 @@ std::optional<std::pair<FrameHeader, SharedBytes>> open_frame(const SharedBytes&
 // Passes each message to `visit`. False if one is malformed: the link is then to be closed.
 template <class Message, class Visitor>
 [[nodiscard]] bool read_messages(const SharedBytes& messages, Visitor visit) {
-  for (Decoder decoder(messages); !decoder.at_end();) {
+  for (Decoder decoder = Decoder::for_message(messages); !decoder.at_end();) {
     auto addressed = decoder.take<Addressed<Message>>();
     if (!decoder.ok()) return false;
     visit(std::move(addressed));

@@ -76,11 +76,13 @@ TEST(Codec, SharedBytesAreSlicesOfTheirMessage) {
 
 TEST(Codec, RejectsItemsThatWouldTakeFarMoreMemoryThanTheirBytes) {
   const auto empty_texts = [](size_t count) { return encode(count) + Bytes(count, '\0'); };
-  EXPECT_TRUE(decode<std::vector<Bytes>>(empty_texts(1'000'000)));
-  EXPECT_FALSE(decode<std::vector<Bytes>>(empty_texts(4'000'000)).has_value());
+  EXPECT_TRUE(decode_message<std::vector<Bytes>>(SharedBytes(empty_texts(1'000'000))));
+  EXPECT_FALSE(decode_message<std::vector<Bytes>>(SharedBytes(empty_texts(4'000'000))).has_value());
+  EXPECT_TRUE(decode<std::vector<Bytes>>(empty_texts(4'000'000)).has_value())
+      << "stored data opens";
   Bytes nested = encode(4U);
   for (int i = 0; i < 4; ++i) nested += empty_texts(1'000'000);
-  EXPECT_FALSE(decode<std::vector<std::vector<Bytes>>>(nested).has_value());
+  EXPECT_FALSE(decode_message<std::vector<std::vector<Bytes>>>(SharedBytes(nested)).has_value());
 }
 
 }  // namespace
