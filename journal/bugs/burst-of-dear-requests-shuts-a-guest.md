@@ -8,8 +8,6 @@ Found by: a model's outside check of overload.
 
 **Cause.** They were priced as the guest's usual ones, and all were sealed before a queue had stood.
 
-**Mend.** In part: `DearBurst` stops sealing at the first dear reply. What has come before that is still taken. A fixed bound on untaken requests would hold up guests whose requests rightly wait.
+**Still open.** A mend was tried and undone. After a dear reply, it left new requests unsealed while those behind it would take 4 s at the mean price since. That cut the outage from over 60 s to 22 s. But a gateway cannot tell a request that is queued from one that awaits a bank, so one report ahead of many payouts shut an idle guest (`report-before-payouts-shuts-an-idle-guest`, which a model's test of the mend found). A mend needs the replicas' count of untaken requests, sooner than their samples give it.
 
-**Test.** `IsGivenNoMoreOfABurstOnceItsFirstReplyHasLeft`
-
-**Cost.** After a dear reply with over 128 requests behind it, new ones can wait a second for the next reply.
+**Test.** `DearGuest.OpenBugIsGivenOnlyAFewOfItsFirstBurst`, which is expected to fail.

@@ -306,7 +306,7 @@ bool GuestFrontend::takes_results(RealTime now) const {
 }
 
 bool GuestFrontend::has_inputs_for(RealTime tick) const {
-  return (!holds_requests(tick) && pending_.has_inputs_for(tick)) || has_dismissals() ||
+  return (!move_.has_begun() && pending_.has_inputs_for(tick)) || has_dismissals() ||
          tokens_.has_news() || (calls_.has_results_for(tick) && takes_results(tick)) ||
          piece_source(tick) != PieceSource::kNone;
 }
@@ -355,7 +355,7 @@ void GuestFrontend::seal(RealTime now) {
   usage_.count_results(results.inputs);
   // While it quiesces, those who are already in may be waiting for these results.
   const bool had_token_news = tokens_.has_news();
-  if (holds_requests(tick) || had_token_news) pending_.hold_back();
+  if (move_.has_begun() || had_token_news) pending_.hold_back();
   const bool has_results = results.count > 0 || !calls_answered_in(piece).empty();
   results.count += tokens_.take(results.inputs);
   if (halt_voted_) results.count += pending_.take_dismissals(results.inputs);
@@ -705,11 +705,7 @@ void GuestFrontend::reply(const Output& output, RealTime leave_at) {
                       .owner = &output.payload};
   usage_.count(answer, asker->clients);
   usage_.note_clock(output.instructions, leave_at);
-  if (!is_claimed) {
-    const Duration work = take_work_of(output, asker->arrived);
-    sequencer_.on_reply(work);
-    burst_.on_reply(work, output.at, leave_at, pending_);
-  }
+  if (!is_claimed) sequencer_.on_reply(take_work_of(output, asker->arrived));
   asker->respond(answer);
 }
 

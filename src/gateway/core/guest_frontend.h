@@ -19,7 +19,6 @@
 #include "gateway/core/planned_move.h"
 #include "gateway/core/reported_fill.h"
 #include "gateway/core/token_log.h"
-#include "gateway/requests/dear_burst.h"
 #include "gateway/requests/pending_requests.h"
 #include "protocol/sequencer/sequencer.h"
 
@@ -100,9 +99,6 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   bool has_dismissals() const { return pending_.has_dismissals() && halt_voted_; }
   bool has_saved_tokens() const { return tokens_.is_logged_before(sequencer_.commit_index() + 1); }
   void refuse_keys_in_doubt(RealTime now);
-  bool holds_requests(RealTime tick) const {
-    return move_.has_begun() || burst_.holds_requests(tick);
-  }
   bool has_inputs_for(RealTime tick) const;
   enum class PieceSource : uint8_t { kNone, kRequest, kResult };
   PieceSource piece_source(RealTime tick) const;
@@ -165,7 +161,6 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   RealTime last_tick_;
   std::optional<RealTime> tick_due_;
   Index first_after_freeze_ = 0;
-  DearBurst burst_;
   std::optional<RealTime> unsent_tick_;  // It was sealed, and the egress is to hear when it left.
   uint64_t late_inputs_ = 0;
   Index saved_ = 0;

@@ -97,13 +97,6 @@ void PendingRequests::add(const ClientInput& input, Await await, Respond respond
   batch.enter(std::move(client), offset);
 }
 
-size_t PendingRequests::count_waiting_since(VirtualTime anchor) const {
-  size_t count = 0;
-  for (auto batch = sealed_.rbegin(); batch != sealed_.rend() && batch->anchor >= anchor; ++batch)
-    count += batch->waiting;
-  return count;
-}
-
 bool PendingRequests::has_room_for_large(size_t bytes) const {
   for (const LargeRequest& each : large_) bytes += each.cutter.size();
   return bytes <= kMaxUnsealedLargeBytes;

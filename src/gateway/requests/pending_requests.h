@@ -70,7 +70,6 @@ class PendingRequests {
   bool join_original(const ClientInput& input, Await await, Respond& respond, Format format);
 
   bool has_sealed() const { return !sealed_.empty(); }
-  size_t count_waiting_since(VirtualTime anchor) const;
   bool awaits_reply(InputId input) const;
   bool is_from_sibling(InputId input) const;
   InputId first_awaited() const;
