@@ -8,3 +8,6 @@ class ForkJobs(ChoiceTest):
         self.assertEqual(self.fork_a_payroll(), ["1", "2"])
         self.cluster.run("calls", "shop", "--release")
         self.assertFalse(self.cluster.guest("shop")["awaits_review"])
+
+    def test_so_is_its_continuation(self):
+        self.assertEqual(self.fork_a_payroll(is_continued=True), ["1", "2"])

@@ -100,6 +100,18 @@ class Moves(TillTest):
         self.assertRefused(self.go_on(), "restored already, as till")
         self.cluster.run("restore", "till", self.file)
 
+    def test_an_unanswered_restore_uses_the_file_up_and_a_refused_one_does_not(self):
+        self.open_till(hosts=3)
+        self.cluster.run(*self.stop)
+        self.cluster.deploy("till")
+        self.assertRefused(self.go_on(), "already exists")
+        self.start(hosts=3, gateways=1).admin("g1", "PUT", "/v1/fault", {"cut_etcd": True})
+        restore = self.begin("restore", "till", self.file, "--continue")
+        wait_until("etcd lists the successor", lambda: self.etcd().items("/tercet/state/routes/guests/"))
+        restore.kill()
+        self.start(hosts=3)
+        self.assertRefused(self.go_on(), "restored already, as till")
+
     def test_a_file_is_not_continued_after_a_fork_from_it(self):
         self.open_till()
         self.cluster.run(*self.stop)

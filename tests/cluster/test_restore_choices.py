@@ -20,7 +20,7 @@ class ChoiceTest(TillTest):
         wait_until("it has passed", lambda: now() > moment + datetime.timedelta(seconds=0.5))
         return moment.isoformat()
 
-    def fork_a_payroll(self, *flags):
+    def fork_a_payroll(self, *flags, is_continued=False):
         """Returns who was paid. The tenant releases the fork as soon as that is allowed."""
         cluster, merchant = self.start(hosts=3, archivers=1), self.enterContext(Merchant())
         cluster.run("deploy", "shop", wasm("payroll"), f"--env=BANK={merchant.origin}/", "--allow-call", merchant.origin,
@@ -30,6 +30,10 @@ class ChoiceTest(TillTest):
         merchant.await_post("2")
         cluster.run("stop", "shop", "--yes")
         cluster.run("restore", "shop", cluster.folder / "backup")
+        if is_continued:
+            wait_until("a call is held", lambda: cluster.report("calls", "shop")["held"])
+            cluster.run("calls", "shop", "--answer=all", "--status=200")
+            cluster.run("restore", "shop", "--from-archive", "--replace")
 
         def review():
             cluster.run("calls", "shop", "--answer=all", "--status=200", check=False)

@@ -1,5 +1,7 @@
 #include "controller/state/agreed_calendar.h"
 
+#include "common/base/format_rules.h"
+
 namespace tercet::controller {
 namespace {
 
@@ -10,6 +12,20 @@ Duration median_nearest_to_zero(std::vector<Duration> leads) {
 }
 
 }  // namespace
+
+bool awaits_calendars(const ClusterState& state, const FailureDetector& detector) {
+  if (!format_rules::reports_calendars(state.format())) return false;
+  std::map<std::string, bool> is_heard;
+  const auto count = [&](Role role, const cluster::NodeRecord& record) {
+    const NodeStatus node = detector.status_of(role, record.id);
+    if (node.liveness != Liveness::kDown) is_heard[record.machine] |= node.calendar.has_value();
+  };
+  for (const auto& [id, record] : state.hosts()) count(Role::kHost, record);
+  for (const auto& [id, record] : state.gateways()) count(Role::kGateway, record);
+  const size_t unheard =
+      std::ranges::count_if(is_heard, [](const auto& each) { return !each.second; });
+  return unheard > 0 && 2 * (unheard + 1) >= is_heard.size();
+}
 
 WallTime agreed_calendar(Loop& loop, const ClusterState& state, const FailureDetector& detector) {
   constexpr Duration kTolerance = 1s;

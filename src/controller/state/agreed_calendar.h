@@ -13,4 +13,7 @@ namespace tercet::controller {
 // nearest with which they are content. A machine that has given no reading is content with any.
 WallTime agreed_calendar(Loop& loop, const ClusterState& state, const FailureDetector& detector);
 
+// Whether so few machines have told this leader their calendars that its own would prevail.
+bool awaits_calendars(const ClusterState& state, const FailureDetector& detector);
+
 }  // namespace tercet::controller

@@ -87,6 +87,14 @@ Result<> announce_restored(const api::GuestView& guest, bool json) {
   return {};
 }
 
+// Tells the guest that has the name from any other. Empty if none has.
+Result<std::string> find_bearer(const client::Cluster& cluster, const std::string& name) {
+  return cluster.status().map([&](const api::ClusterView& status) {
+    const auto guest = std::ranges::find(status.guests, name, &api::GuestView::name);
+    return guest == status.guests.end() ? std::string() : guest->name + guest->instance;
+  });
+}
+
 Result<> restore(const client::Cluster& cluster, RestoreArguments options) {
   TERCET_TRY(options.secrets.read_caller_token(options.chosen.caller_token));
   TERCET_TRY(options.password.read());
@@ -120,10 +128,18 @@ Result<> restore(const client::Cluster& cluster, RestoreArguments options) {
         "of a fork. Leave --continue out, and review the calls with `tercet calls`",
         options.file);
   }
-  if (options.chosen.continues) TERCET_TRY(check_is_unused(options.file, *backup));
+  const UsedNote note(options.file, *backup, options.chosen.name, cluster.file());
+  if (options.chosen.continues) TERCET_TRY(note.check_is_unused());
   backup->settings = settings_for(options, std::move(backup->settings));
+  const auto bearer = was_final ? find_bearer(cluster, options.chosen.name) : std::string();
+  TERCET_TRY(bearer);
+  if (was_final) note.begin();
   Result<api::GuestView> guest = cluster.restore(*backup);
   if (!guest) {
+    const bool may_be_under_way =
+        guest.error().message.find("may have been done") != std::string::npos;
+    if (was_final && !may_be_under_way && find_bearer(cluster, options.chosen.name) == *bearer)
+      note.take_back();
     // So says a controller of the last release, of the part that names the format.
     const std::string why = harmless(guest.error().message);
     if (backup->format == kOldestFormat || why.find("a part is malformed") == std::string::npos)
@@ -131,12 +147,7 @@ Result<> restore(const client::Cluster& cluster, RestoreArguments options) {
     return fail("{}. The backup is of format {}, which every node of the cluster must know", why,
                 number_of(backup->format));
   }
-  if (const Result<> noted =
-          was_final ? note_as_used(options.file, *backup, guest->name) : Result<>();
-      !noted) {
-    fmt::print(stderr, "Warning: {}. So no other cluster will refuse --continue for this file.\n",
-               noted.error().message);
-  }
+  if (was_final) note.confirm();
   guest->restored_from = api::describe_origin(backup->provenance.former_name, std::nullopt,
                                               replica::time_of_export(backup->state));
   return announce_restored(*guest, options.json);

@@ -1,5 +1,8 @@
 #include "tools/tenant/used_backups.h"
 
+#include <sstream>
+
+#include "common/base/codec.h"
 #include "common/base/files.h"
 #include "common/base/hash.h"
 #include "tools/command/common.h"
@@ -13,34 +16,41 @@ std::filesystem::path note_beside(const std::string& file) {
   return (error ? file : target.string()) + ".used";
 }
 
-// A note has a line for each backup that has had the file's name: this, and its successor's name.
-std::string start_of_line(const api::BackupFile& backup) {
-  return to_hex(sha256(backup.state)) + ' ';
-}
-
 }  // namespace
 
-Result<> check_is_unused(const std::string& file, const api::BackupFile& backup) {
-  const std::filesystem::path path = note_beside(file);
-  if (std::error_code error; !std::filesystem::exists(path, error)) return {};
-  const Result<Bytes> note = read_file(path);
+UsedNote::UsedNote(const std::string& file, const api::BackupFile& backup,
+                   const std::string& successor, const client::ClusterFile& cluster)
+    : path_(note_beside(file)),
+      state_(to_hex(sha256(backup.state))),
+      cluster_(to_hex(sha256(encode(cluster.controllers, cluster.authority)).substr(0, 8))),
+      line_(fmt::format("{} {}\n", state_, successor)),
+      unanswered_line_(fmt::format("{} {} {}\n", state_, successor, cluster_)) {}
+
+Result<> UsedNote::check_is_unused() const {
+  if (std::error_code error; !std::filesystem::exists(path_, error)) return {};
+  const Result<Bytes> note = read_file(path_);
   TERCET_TRY(note);
-  const std::string start = start_of_line(backup);
-  const size_t at = note->find(start);
-  if (at == Bytes::npos) return {};
-  const size_t name = at + start.size();
-  return fail(
-      "the guest of that file has been restored already, as {}, says {}. The file lacks what it "
-      "did since. Use a later backup, or leave --continue out, and review the calls with `tercet "
-      "calls`",
-      harmless(note->substr(name, note->find_first_of("\r\n", name) - name)), path.string());
+  std::istringstream lines(*note);
+  for (std::string line; std::getline(lines, line);) {
+    std::string state, successor, cluster;
+    std::istringstream(line) >> state >> successor >> cluster;
+    if (!state.ends_with(state_) || cluster == cluster_) continue;
+    return fail(
+        "the guest of that file {} been restored already, as {}, says {}. The file lacks what it "
+        "did since. Use a later backup, or leave --continue out, and review the calls with `tercet "
+        "calls`",
+        cluster.empty() ? "has" : "may have", harmless(successor), path_.string());
+  }
+  return {};
 }
 
-Result<> note_as_used(const std::string& file, const api::BackupFile& backup,
-                      const std::string& successor) {
-  const std::filesystem::path path = note_beside(file);
-  return write_private_file(
-      path, read_file(path).value_or("") + start_of_line(backup) + successor + '\n');
+void UsedNote::replace(const std::string& old_line, const std::string& new_line) const {
+  Bytes note = read_file(path_).value_or("");
+  if (const size_t at = note.find(old_line); at != Bytes::npos) note.erase(at, old_line.size());
+  if (const Result<> written = write_private_file(path_, note + new_line); !written) {
+    fmt::print(stderr, "Warning: {}. So another cluster cannot tell whether this file was used.\n",
+               written.error().message);
+  }
 }
 
 }  // namespace tercet::cli
