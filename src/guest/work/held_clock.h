@@ -14,6 +14,7 @@
 
 #include <algorithm>
 
+#include "common/base/format_rules.h"
 #include "common/model/held_span.h"
 #include "guest/process/process.h"
 
@@ -22,7 +23,11 @@ namespace tercet::replica {
 // Each method that returns a bool says whether it has stopped or started the clock.
 class HeldClock {
  public:
+  // No timer of the program can give a webhook up.
+  static constexpr format_rules::Rule ignores_webhooks{Format::kFifth};
+
   VirtualTime held_until() const { return held_until_; }
+  VirtualTime paused_until() const { return pause_ended_.value.value_or(held_until_); }
   // Whether a step at `time` needs the calls below.
   bool concerns(const guest::Process& process, VirtualTime time) const {
     return time < held_until_ || process.is_uptime_stopped();
@@ -30,6 +35,7 @@ class HeldClock {
 
   bool hold(guest::Process& process, const HeldSpan& span, bool has_open_call) {
     const bool has_started = span.from > held_until_ && start_if_over(process, span.from);
+    pause_ended_ = {span.is_standing_wait.value ? std::optional(paused_until()) : std::nullopt};
     held_until_ = std::max(held_until_, span.until);
     return follow(process, span.from, has_open_call) || has_started;
   }
@@ -54,10 +60,11 @@ class HeldClock {
     return std::max(held_until_, process.deadline_if_resumed(held_until_));
   }
 
-  TERCET_FIELDS(held_until_)
+  TERCET_FIELDS(held_until_, pause_ended_)
 
  private:
   VirtualTime held_until_;
+  Since<Format::kFifth, std::optional<VirtualTime>> pause_ended_;  // If the last span was none.
 };
 
 }  // namespace tercet::replica
