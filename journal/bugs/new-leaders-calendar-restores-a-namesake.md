@@ -8,7 +8,7 @@ Found by: the simulator's `rival-commands`, in one seed of 4,000.
 
 **Cause.** A leader whose calendar was a week slow listed a successor just after its election. Machines that it had not heard counted as agreeing with it, so that guest seemed older than its namesake.
 
-**Mend.** A deployment waits up to 10 s for enough machines' calendars.
+**Mend.** In a cluster with archivers, a deployment waits up to 10 s for enough machines' calendars.
 
 **Test.** `sim.rival-commands`, by chance only.
 

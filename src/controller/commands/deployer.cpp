@@ -439,7 +439,7 @@ void Deployer::seat(const std::string& name) {
   const Deployment& deployment = pending.deployment;
   const bool may_wait = context_.loop.now() < *pending.deadline;
   // The archive tells the last of a name, and the end of an idle run, by when guests were born.
-  if (may_wait && awaits_calendars(state_, detector_)) return;
+  if (may_wait && !tenancy_.archivers.all().empty() && awaits_calendars(state_, detector_)) return;
   const auto inherited = check_tenancy(deployment);
   if (!inherited) return finish(name, tl::unexpected(inherited.error()));
   auto seats = find_seats(deployment, inherited->hosts);
