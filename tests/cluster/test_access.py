@@ -94,7 +94,7 @@ class Access(ClusterTest):
         guest = self.ask(leader, "GET /v1/guests/anns", self.tokens["ann"]).json
         self.assertEqual(status, {"guests": [guest]})
         self.assertCountEqual(guest, "name tenant url host_name state reason timing release module"
-                                     " revision upgrading slowed awaits_review secrets instance left_out".split())
+                                     " revision upgrading slowed awaits_review secrets instance left_out restored_from".split())
         self.assertEqual(json.loads(self.run_as("ann", "status", "--json").stdout), status)
 
     def test_a_tenant_cannot_ask_for_what_would_let_it_watch_its_neighbours(self):
