@@ -4,6 +4,7 @@
 
 #include "common/base/format_rules.h"
 #include "common/base/hash.h"
+#include "common/spec/spec.h"
 
 namespace tercet::cluster {
 namespace {
@@ -83,9 +84,17 @@ void ModuleFetcher::start_next(const std::string& hash) {
   fetch.untried.pop_front();
   fetch.last_started = context_.loop.now();
   fetch.next_source->set(fetch.last_started + kHeadStart);
+  const auto on_own_chunk = [this, hash, source, &fetch] {
+    const size_t own = fetch.downloads.at(source).bytes_received();
+    if (own <= kMaxModuleSize) return on_chunk(hash);
+    // It is a restored state, of which a host has no room for several copies.
+    std::erase_if(fetch.downloads,
+                  [&](const auto& each) { return each.second.bytes_received() < own; });
+    fetch.next_source->set(context_.loop.now() + ModuleDownload::kSilenceLimit);
+  };
   fetch.downloads.try_emplace(
       source, context_, source, hash, tickets_(),
-      ModuleDownload::Handler{std::bind_front(&ModuleFetcher::on_chunk, this, hash),
+      ModuleDownload::Handler{on_own_chunk,
                               std::bind_front(&ModuleFetcher::on_end, this, hash, source)});
 }
 
