@@ -1,6 +1,6 @@
 # The faults that 0.2.0 admitted
 
-A model read the documents, journal, tests and history of 7e8ce1c3, and numbered each fault that they admit. Of these 105, 11 are fixed and 94 are among the known issues. None was shown to be no bug.
+A model read the documents, journal, tests and history of 7e8ce1c3, and numbered each fault that they admit. Of these 105, 13 are fixed and 92 are among the known issues. None was shown to be no bug.
 
 Many that are listed are mended in part. The README's line says what is left, and a comment in its source has the number.
 
@@ -10,7 +10,7 @@ Many that are listed are mended in part. The README's line says what is left, an
 | K2 | Two disks lost after a snapshot and a new gateway | [Fixed](bugs/forced-recovery-drops-inputs-that-a-gateway-has.md) |
 | K3 | Two disks lost in a very long pause | Listed under [lost data](../README.md#lost-data) |
 | K4 | A lying host denies an input | Listed under [lost data](../README.md#lost-data) |
-| K5 | An upgrade empties a ledger in memory | Listed under [lost data](../README.md#lost-data) |
+| K5 | An upgrade empties a ledger in memory | [Fixed](bugs/a-key-lets-an-upgrade-empty-a-ledger.md) |
 | K6 | A nearly full store charges and does not book | Listed under [lost data](../README.md#lost-data) |
 | K7 | A site's last second | Listed under [lost data](../README.md#lost-data) |
 | K8 | A site lost in an outage of archivers | Listed under [lost data](../README.md#lost-data) |
@@ -65,7 +65,7 @@ Many that are listed are mended in part. The README's line says what is left, an
 | K57 | One page rots twice | Listed under [crashes and hangs](../README.md#crashes-and-hangs) |
 | K58 | Commands and a dead leader | Listed under [crashes and hangs](../README.md#crashes-and-hangs) |
 | K59 | Slow revivals | Listed under [crashes and hangs](../README.md#crashes-and-hangs) |
-| K60 | A small guest's large backup | Listed under [lost data](../README.md#lost-data) |
+| K60 | A small guest's large backup | [Fixed](bugs/small-guests-backup-is-refused.md) |
 | K61 | A key by crashes | Listed under [security](../README.md#security) |
 | K62 | A key by starts | Listed under [security](../README.md#security) |
 | K63 | The bound allows a key | Listed under [security](../README.md#security) |
@@ -79,7 +79,7 @@ Many that are listed are mended in part. The README's line says what is left, an
 | K71 | Keys that cannot be rotated | Listed under [security](../README.md#security) |
 | K72 | A host foresees random numbers | Listed under [security](../README.md#security) |
 | K73 | Tenants share a process | Listed under [security](../README.md#security) |
-| K74 | A broken host exhausts others | Listed under [crashes and hangs](../README.md#crashes-and-hangs) |
+| K74 | A broken host exhausts others | Listed under [security](../README.md#security) |
 | K75 | One browser origin | Listed under [security](../README.md#security) |
 | K76 | An origin's DNS turns inward | Listed under [security](../README.md#security) |
 | K77 | Secrets in backups | Listed under [security](../README.md#security) |
