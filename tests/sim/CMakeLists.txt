@@ -192,7 +192,6 @@ add_test(NAME sim.zone-lost-with-little-cpu
          COMMAND simulate --story zone-lost-with-little-cpu --seeds 2)
 tercet_open_bug(zone-lost-with-less-cpu "every guest to serve"
                 --story zone-lost-with-less-cpu --seeds 2)
-              site-lost fork-reviewed original-cut-off restores-race stop-and-restore one-archiver-lost archive-rots
 add_test(NAME sim.rival-commands COMMAND simulate --story rival-commands --seeds 100)
 foreach(story site-lost fork-reviewed original-cut-off restores-race stop-and-restore one-archiver-lost archive-rots
               archive-rots-before-a-stop replacement-disturbed stop-meets-a-new-gateway)
