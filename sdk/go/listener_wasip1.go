@@ -2,6 +2,7 @@ package tercet
 
 import (
 	"net"
+	"sync"
 	"time"
 )
 
@@ -22,12 +23,21 @@ func (own listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	beginServing()
-	return connection{accepted.(*net.TCPConn)}, nil
+	openConnections.Add(1)
+	return connection{accepted.(*net.TCPConn), new(sync.Once)}, nil
 }
 
 // A write never waits. So a deadline for it could only throw away the reply to work that has been
 // done, as it would after any long pause of the cluster.
-type connection struct{ *net.TCPConn }
+type connection struct {
+	*net.TCPConn
+	closing *sync.Once
+}
+
+func (own connection) Close() error {
+	own.closing.Do(func() { openConnections.Add(-1) })
+	return own.TCPConn.Close()
+}
 
 func (own connection) Read(buffer []byte) (int, error) {
 	size, err := own.TCPConn.Read(buffer)

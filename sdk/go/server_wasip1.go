@@ -28,6 +28,8 @@ func serve(handler http.Handler) error {
 }
 
 func serveConnection(accepted *net.TCPConn, handler http.Handler) {
+	openConnections.Add(1)
+	defer openConnections.Add(-1)
 	defer accepted.Close()
 	defer func() {
 		if cause := recover(); cause != nil && cause != http.ErrAbortHandler {

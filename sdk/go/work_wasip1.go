@@ -3,8 +3,10 @@ package tercet
 import (
 	"bytes"
 	"runtime"
+	"runtime/debug"
 	"strconv"
 	"sync"
+	"sync/atomic"
 )
 
 // An upgrade waits for each goroutine that has begun since the first request or timer. Earlier ones
@@ -21,6 +23,11 @@ const (
 // With one thread, goroutines are numbered in the order of their making.
 var lastOwnJob uint64
 
+var (
+	ownJobs         int
+	openConnections atomic.Int64
+)
+
 var beginServing func()
 
 func init() {
@@ -28,6 +35,7 @@ func init() {
 		if watchEvents() != nil {
 			return
 		}
+		ownJobs = runtime.NumGoroutine()
 		go func() {
 			lastOwnJob = ownNumber()
 			hostReportWork(askMe)
@@ -50,20 +58,43 @@ func ownNumber() uint64 {
 // The goroutine that saves, in a program whose jobs nothing has stopped.
 var saver uint64
 
-func isJobAmidSave() bool { return ownNumber() < saver }
+// Only the saver, and the goroutines that it has made, belong to the save.
+func isJobAmidSave() bool {
+	if saver == 0 {
+		return false
+	}
+	stack := debug.Stack()
+	return numberOf(stack) != saver && !bytes.Contains(stack, []byte(" in goroutine "+strconv.FormatUint(saver, 10)+"\n"))
+}
 
+// A dump must not exhaust the program's memory.
+const (
+	bytesPerStack = 4 << 10
+	largestDump   = 1 << 20
+)
+
+var dump []byte
+
+// Nil if they are too many.
 func allStacks() [][]byte {
-	for size := 2048 * runtime.NumGoroutine(); ; size *= 2 {
-		dump := make([]byte, size)
+	for size := max(len(dump), bytesPerStack*runtime.NumGoroutine()); size <= largestDump; size *= 2 {
+		if len(dump) < size {
+			dump = make([]byte, size)
+		}
 		if used := runtime.Stack(dump, true); used < size {
 			return bytes.Split(dump[:used], []byte("\n\n"))
 		}
 	}
+	return nil
 }
 
-// The goroutine of an idle connection waits for input.
+// An idle connection has one goroutine, which waits for input.
 func hasUnmarkedWork() bool {
-	for _, stack := range allStacks() {
+	stacks := allStacks()
+	if stacks == nil {
+		return runtime.NumGoroutine() > ownJobs+int(openConnections.Load())
+	}
+	for _, stack := range stacks {
 		head, _, _ := bytes.Cut(stack, []byte("\n"))
 		if numberOf(head) > lastOwnJob && !bytes.Contains(head, []byte("[IO wait")) {
 			return true

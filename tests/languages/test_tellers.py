@@ -175,6 +175,13 @@ class Tellers(TellerScene):
     def test_unmarked_work_in_javascript_outlives_the_requests_of_an_overlap(self):
         self.overlap_amid_unmarked_work("teller")
 
+    def test_a_go_program_with_a_crowd_of_goroutines_outlives_a_refused_upgrade(self):
+        self.serve("teller-go")
+        for _ in range(20):
+            self.assertEqual(self.ask("/crowd").status, 200)
+        self.assertRefused(self.upgrade("--time-limit=1s", check=False), "has yet to end")
+        self.assertEqual(self.ask("/book").status, 200)
+
     def call_amid_a_save(self, guest):
         self.serve(guest, "--env=TICKS=1", "--env=SAVES_SLOWLY=1")
         self.assertRefused(self.upgrade(check=False), "as it saved")

@@ -94,6 +94,14 @@ NATIVE(nothing_to_save) {
   return JS_UNDEFINED;
 }
 
+// enterTask(isWork)
+NATIVE(enter_task) {
+  js_is_in_work = JS_ToBool(js, argv[0]);
+  return JS_UNDEFINED;
+}
+
+NATIVE(is_in_work) { return JS_NewBool(js, js_is_in_work); }
+
 // reportWork(hasWork)
 NATIVE(report_work) {
   tercet_report_work(JS_ToBool(js, argv[0]) ? TERCET_SOME_WORK : TERCET_NO_WORK);
@@ -124,6 +132,8 @@ void define_host_functions(JSContext* js, JSValueConst native) {
       JS_CFUNC_DEF("exit", 1, exit_with),
       JS_CFUNC_DEF("nothingToSave", 0, nothing_to_save),
       JS_CFUNC_DEF("markWork", 1, mark_work),
+      JS_CFUNC_DEF("enterTask", 1, enter_task),
+      JS_CFUNC_DEF("isInWork", 0, is_in_work),
       JS_CFUNC_DEF("reportWork", 1, report_work),
       JS_CFUNC_DEF("saved", 0, saved)};
   DEFINE_NATIVES(js, native, functions);

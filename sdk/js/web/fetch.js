@@ -6,7 +6,7 @@ import { internal, native, refusal, unnoted } from "./native.js";
 import { STATUS_TEXTS } from "./status_texts.js";
 import { checkNoTransaction, timerInHand } from "./store.js";
 import { URL } from "./url.js";
-import { beginWait, endWait, enterTask, refuseUpgradeIfJobCalls } from "./work.js";
+import { beginWait, endWait, refuseUpgradeIfJobCalls } from "./work.js";
 
 // The longest that Tercet allows.
 const TIMEOUT_MS = 60_000;
@@ -36,7 +36,6 @@ function call({ method, url, lines, content }, signal, due) {
     const isWork = beginWait();
     openCalls.set(id, (result) => {
       endWait(isWork);
-      enterTask(isWork);
       signal?.removeEventListener("abort", abort);
       if (result.status !== 0) return resolve(result);
       timeOutIfDue(signal);

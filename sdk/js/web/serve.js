@@ -25,10 +25,7 @@ const context = { waitUntil, passThroughOnException() {} };
 // A program that makes a call at its top level may get requests before it has a handler.
 const started = Promise.withResolvers();
 let handler = {
-  fetch: (...parameters) => started.promise.then(() => {
-    enterTask(true);
-    return handler.fetch(...parameters);
-  }),
+  fetch: (...parameters) => started.promise.then(() => handler.fetch(...parameters)),
   save: () => started.promise.then(() => handler.save?.(env)),
 };
 

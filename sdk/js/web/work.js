@@ -3,7 +3,6 @@
 import { reportError } from "./console.js";
 import { native } from "./native.js";
 
-let isInWork = false;
 let pending = 0;
 
 // A program with a `save` hears of an upgrade, and so looks after its intervals itself.
@@ -12,19 +11,20 @@ export const saving = { isWished: false, hasBegun: false };
 // Its result would come to the new program, which would drop it.
 /** @param {string} method */
 export function refuseUpgradeIfJobCalls(method) {
-  if (!saving.hasBegun || isInWork || method === "GET" || method === "HEAD") return;
+  if (!saving.hasBegun || native.isInWork() || method === "GET" || method === "HEAD") return;
   reportError(new Error("A job made a call while the program saved. Have save() end the jobs first"));
   native.exit(1);
 }
 
-// Before the code that an event runs. It holds for the promises that this settles too.
+// Before the code that an event runs. That code's promises hand it on.
 /** @param {boolean} isWork */
 export function enterTask(isWork) {
-  isInWork = isWork;
+  native.enterTask(isWork);
 }
 
 // Returns whether the task is work.
 export function beginWait(isAwaited = true) {
+  const isInWork = native.isInWork();
   if (isInWork && isAwaited && pending++ === 0) native.reportWork(true);
   return isInWork;
 }

@@ -6,10 +6,26 @@ const isOpen = () => transact((tx) => tx.get("booked"));
 
 const sleep = (span) => new Promise((resolve) => setTimeout(resolve, span));
 let isSaving = false;
-const tick = () => sleep(50).then(() => isSaving && fetch(process.env.BANK, { method: "POST" })).then(tick);
+let wakeJob = () => {};
+let turn;
+
+async function tick() {
+  for (;;) {
+    await new Promise((resolve) => setTimeout((wakeJob = resolve), 50));
+    turn = sleep(50);
+    await turn;
+    if (isSaving) await fetch(process.env.BANK, { method: "POST" });
+  }
+}
 if (process.env.TICKS) tick();
 
+// It wakes the job, and is woken by it.
 async function unmarked(bank) {
+  for (let round = 0; round < 10; round++) {
+    wakeJob();
+    await sleep(1);
+    await turn;
+  }
   while (isOpen().length < 2) await sleep(20);
   await sleep(1500);
   for (let call = 0; call < process.env.CALLS.length; call++) await fetch(bank, { signal: AbortSignal.timeout(600_000) });

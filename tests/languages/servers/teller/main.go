@@ -103,6 +103,10 @@ func route(reply http.ResponseWriter, request *http.Request) {
 			}
 			book(nothing)
 		}()
+	case "/crowd":
+		for range 1000 {
+			go time.Sleep(time.Hour)
+		}
 	case "/remember":
 		table = append(table, nil)
 		fmt.Fprint(reply, len(table))
