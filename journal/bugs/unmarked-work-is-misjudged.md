@@ -11,6 +11,6 @@ Found by: a model's outside check of [the mend of K11](upgrade-drops-unmarked-wo
 **Mend.** Past 1 MiB, Go counts its goroutines instead. Each reaction of a promise carries its origin. Only the saver's children belong to the save.
 The last is open: to count no links for such work would let a job that a request began pay beside its successor for 120 s.
 
-**Test.** `test_a_go_program_with_a_crowd_of_goroutines_outlives_a_refused_upgrade`, and JavaScript's tests of unmarked work. The last two have only their scripts.
+**Test.** `test_a_go_program_with_a_crowd_of_goroutines_outlives_a_refused_upgrade`, and JavaScript's tests of unmarked work. The fourth has only its script. `test_an_overlap_lets_unmarked_work_make_more_than_four_calls` is expected to fail.
 
 **Cost.** A few instructions for each promise.

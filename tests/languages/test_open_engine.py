@@ -18,6 +18,20 @@ class OpenBugs(TellerScene):
         demand(self.ask("/booked").body == b"+", "work that followed a reply was never done")
 
     @open_bug
+    def test_an_overlap_lets_unmarked_work_make_more_than_four_calls(self):
+        self.serve("teller", "--overlap", "--env=CALLS=123456")
+        self.ask("/book")
+        self.ask("/unmarked")
+        charge = self.pool.submit(self.ask, "/charge")
+        wait_until("the bank is asked", lambda: self.charges)
+        self.upgrade()
+        self.bank.answering.set()
+        charge.result()
+        self.ask("/book")
+        self.upgrade("--env=V=3")  # It waits until the first program has ended.
+        demand(self.ask("/booked").body == b"+++", "work that followed a reply was never done")
+
+    @open_bug
     def test_a_lock_that_is_held_across_a_call_holds_through_an_overlap(self):
         self.serve("teller-go", "--overlap")
         self.ask("/book")
