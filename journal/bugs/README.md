@@ -4,9 +4,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 "Script" is that of the script that first showed it on real processes. Those scripts are not part of the repository; the tests are.
 [What the mends cost together](what-the-mends-cost.md) has an entry of its own.
 
-## Still open
+## Open when they were written
 
-Those that are [mended in part](#mended-in-part) have open cases too.
+So were some cases of those that are [mended in part](#mended-in-part). [The known issues](../../README.md#known-issues) are the one list of what is open now.
 
 - [Keys that still come through one host](keys-that-still-come-through-one-host.md): by a pause, by a crash, behind a very slow host, and behind or within a heavy start.
 - [A tick used up the rehearsals of a key](a-tick-used-up-a-keys-rehearsals.md): without their limit, a tick shut out all requests.
@@ -326,15 +326,24 @@ Those that are [mended in part](#mended-in-part) have open cases too.
 
 These include bugs that their mends caused. [The known issues](../../README.md#known-issues) say what is left of each.
 
+- [A broken host could exhaust other nodes' memory](a-broken-host-exhausted-other-nodes.md)
+- [A deployment took a name that only hosts knew](a-deployment-took-a-name-that-only-hosts-knew.md)
 - [A sound fourth seat was retired after a slow request](a-fourth-seat-was-retired-after-a-slow-request.md)
+- [A key lets an upgrade empty a ledger](a-key-lets-an-upgrade-empty-a-ledger.md)
+- [A rebuild did not wait for its witnesses](a-rebuild-did-not-wait-for-its-witnesses.md)
+- [A storm of connections shut other clients out](a-storm-of-connections-shut-others-out.md)
+- [A ticket for one file opened all](a-ticket-for-one-file-opened-all.md)
 - [Acquirer approves on a redirect](acquirer-approves-on-a-redirect.md)
 - [An order waited for a dead leader](an-order-waited-for-a-dead-leader.md)
 - [An answered webhook was sent again](answered-webhook-is-sent-again.md)
 - [archive-restore-regains-a-withdrawn-origin](archive-restore-regains-a-withdrawn-origin.md)
+- [An outage of archivers widens the loss of a site](archivers-outage-widens-a-sites-loss.md)
 - [Async timer pays again and again](async-timer-pays-again-and-again.md)
 - [A bank that asked late got no certificate](bank-that-asks-late-gets-no-certificate.md)
 - [A broken link left an archive's rot unmended](broken-link-leaves-an-archives-rot-unmended.md)
+- [Many open calls stalled a failover or a move](bulk-calls-prolong-a-failover.md)
 - [A burst of calls garbled approvals](burst-of-calls-garbles-approvals.md)
+- [A burst of dear requests shut a guest](burst-of-dear-requests-shuts-a-guest.md)
 - [A burst of results killed an old program](burst-of-results-kills-an-old-program.md)
 - [A call carried another Host header](call-carries-another-host-header.md)
 - [Calls had no User-Agent](calls-have-no-user-agent.md)
@@ -357,12 +366,11 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A fast client's repeat charged again after a restore](fast-clients-repeat-charges-after-a-restore.md)
 - [A damaged journal passed for a shorter one](flipped-bit-in-the-archive-charges-twice.md)
 - [A forced recovery dropped inputs that the gateway had (K2, K3)](forced-recovery-drops-inputs-that-a-gateway-has.md)
+- [A forced upgrade loses the calls of the new program's start](forced-rollback-loses-the-starts-calls.md)
 - [Four replicas lose payments with a zone](four-replicas-lose-payments-with-a-zone.md)
 - [A full store refused the calls that would have emptied it](full-store-cannot-send-what-would-empty-it.md): still open.
 - [A nearly full store charged cards and did not book them](full-store-charges-and-does-not-book.md)
 - [A full store went on charging cards that it could not book](full-store-charges-without-end.md)
-- [A result waited for more room than was kept for it](result-waits-for-room-it-does-not-need.md)
-- [A sibling saw its caller's host name in its URL](sibling-gets-its-callers-url.md)
 - [Nearly full archivers stranded a planned move](fullish-archivers-strand-a-planned-move.md)
 - [A gateway showed a certificate that was not yet valid](gateway-shows-a-certificate-out-of-date.md)
 - [Go charges inside a transaction](go-charges-inside-a-transaction.md)
@@ -379,15 +387,19 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [JavaScript silently differed from Node](javascript-differs-from-node.md)
 - [JavaScript garbled a timer's name](javascript-garbles-a-timers-name.md)
 - [A JavaScript scan skipped a key that was written just ahead of it](javascript-scan-skips-a-key-ahead.md)
+- [The task of a JavaScript timer cannot call](javascript-timers-task-cannot-call.md)
 - [A large ledger never regained its fourth replica](large-ledger-never-regains-its-fourth-replica.md)
 - [A large result gave clients each other's replies](large-result-gives-clients-each-others-replies.md)
+- [An archiver took its own copy in S3 for another's](late-put-stops-the-s3-copy.md)
 - [leaders-death-amid-replace-leaves-no-guest](leaders-death-amid-replace-leaves-no-guest.md)
 - [A listening server lost a call's result](listening-server-loses-a-calls-result.md)
 - [Log file lets an upgrade empty a ledger](log-file-lets-an-upgrade-empty-a-ledger.md)
 - [A long host name failed a neighbour's payment](long-host-name-fails-a-neighbours-payment.md)
 - [A long queue made a guest unrestorable](long-queue-makes-a-guest-unrestorable.md)
 - [A lost archiver held an original for ever](lost-archiver-holds-an-original-for-ever.md)
+- [One webhook stopped a guest's clock while the archive was away](lost-archiver-stops-a-guests-clock.md)
 - [lost-archiver-strands-a-restore](lost-archiver-strands-a-restore.md)
+- [A lower key limit crashed every host](lower-key-limit-crashes-every-host.md)
 - [A lower limit on calls spoiled the archive](lower-open-calls-spoils-the-archive.md)
 - [A lowered quota spoiled the archive](lowered-quota-spoils-the-archive.md)
 - [`tercet machine` killed a gateway with an open payment](machine-kills-a-gateway-with-an-open-payment.md)
@@ -396,9 +408,11 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [One missing file stalled the whole copy in S3](missing-file-stalls-the-whole-s3-copy.md)
 - [Misspelt decision charges twice](misspelt-decision-charges-twice.md)
 - [Misspelt member opens a guest](misspelt-member-opens-a-guest.md)
+- [Mistakes that the API accepted](mistakes-that-the-api-accepted.md)
 - [A move lost an origin that a former namesake had given up](move-drops-an-origin-of-a-former-namesake.md)
 - [A move let two seats decide for longer](move-lets-two-seats-decide-for-longer.md)
 - [Move throws away the last copy](move-throws-away-the-last-copy.md)
+- [A move turned a sibling's decline into a timeout](move-turns-a-siblings-decline-into-unknown.md)
 - [A new guest pushed out the backups of a tenant's stopped one](namesake-deletes-a-tenants-backups.md)
 - [A guest that was deployed just after a rebuild was stopped with no archive](new-guest-after-a-rebuild-is-stopped-unarchived.md)
 - [A new namesake took a sibling's call again](new-namesake-takes-a-siblings-call-again.md)
@@ -407,14 +421,18 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [An old etcd emptied a newer guest's archive](old-etcd-empties-a-newer-guests-archive.md)
 - [A stopped guest served again](old-etcd-revives-a-stopped-guest.md)
 - [An old or lost etcd let a revoked tenant or node back in](old-etcd-revives-a-tenants-withdrawn-token.md)
+- [An old gateway took its guests back](old-gateway-took-its-guests-back.md)
 - [A recorded restore struck long after](old-leader-leaves-a-restore-to-strike-later.md)
 - [Old program keeps a replaced secret](old-program-keeps-a-replaced-secret.md)
 - [Old rust program eats new timers](old-rust-program-eats-new-timers.md)
 - [One burst of uploads blocked all for good](one-burst-of-uploads-blocks-all-for-good.md)
+- [One client could fill a guest's room for keys](one-client-filled-the-room-for-keys.md)
 - [One upload got payments refused](one-upload-gets-payments-refused.md)
 - [Six gaps in the first record of withdrawals](open-namesake-opens-a-restored-ledger.md)
 - [Overdue timers fired in the order of their names](overdue-timers-fire-out-of-order.md)
+- [An overlap charges and does not book](overlap-charges-and-does-not-book.md)
 - [An overlap kept an old job running](overlap-keeps-an-old-job-running.md)
+- [An overlap goes ahead where it is unsafe](overlap-takes-what-the-old-program-needs.md)
 - [Overlap waits for a long report](overlap-waits-for-a-long-report.md)
 - [A restore counted its quorum among other archivers than the gateway had](oversize-set-restores-without-its-charges.md)
 - [A partner's 429 freed a charged key](partners-429-frees-a-charged-key.md)
@@ -430,6 +448,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [refused-restore-halts-a-quarantined-guest](refused-restore-halts-a-quarantined-guest.md)
 - [refused-restore-halts-a-rebuilt-guest](refused-restore-halts-a-rebuilt-guest.md)
 - [A refused stop threw away the last copy](refused-stop-throws-away-the-last-copy.md)
+- [A released fork paid a job's later steps again](released-fork-pays-a-jobs-later-steps-again.md)
 - [Removed overlap stays and charges twice](removed-overlap-stays-and-charges-twice.md)
 - [A repeated roll left a machine drained](repeated-roll-leaves-a-machine-drained.md)
 - [replace-deletes-a-guest-it-cannot-start](replace-deletes-a-guest-it-cannot-start.md)
@@ -440,16 +459,24 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A restore fired timers early](restore-fires-timers-early.md)
 - [A restore took an older guest of the name](restore-takes-an-older-namesake.md)
 - [A restored guest repeated its random keys](restored-guest-repeats-its-random-keys.md)
+- [A result waited for more room than was kept for it](result-waits-for-room-it-does-not-need.md)
+- [A returning controller deposed healthy gateways](returning-controller-deposes-healthy-gateways.md)
+- [Revocations that passed no guard](revocations-that-passed-no-guard.md)
 - [Revoke destroys a guest](revoke-destroys-a-guest.md)
 - [A revoked token outlived an overlap](revoked-token-outlives-an-overlap.md)
 - [A rewritten ledger stopped all its hosts](rewritten-ledger-stops-all-its-hosts.md)
 - [Roll charges open orders twice](roll-charges-open-orders-twice.md)
 - [Roll restarts the only new gateway](roll-restarts-the-only-new-gateway.md)
+- [Emptied disks or rot, in turn, lost a stopped guest](roll-wipes-a-stopped-guests-archive.md)
 - [A rotation shut out every client](rotation-shuts-out-every-client.md)
 - [Rust scan undoes its own writes](rust-scan-undoes-its-own-writes.md)
 - [Rust's timers got every upgrade refused](rust-timers-get-every-upgrade-refused.md)
+- [A restore from S3 brought a stopped guest back](s3-revives-a-stopped-guest-with-an-old-ledger.md)
 - [A second move lost open calls](second-move-loses-open-calls.md)
 - [Setting under a table opens a guest](setting-under-a-table-opens-a-guest.md)
+- [A sibling saw its caller's host name in its URL](sibling-gets-its-callers-url.md)
+- [A sibling's reads evicted clients' replies](siblings-reads-evict-clients-replies.md)
+- [A gateway that stopped dropped approvals and replies](sigterm-drops-approvals-that-nobody-has-asked-for.md)
 - [A stopping gateway dropped results that it had yet to hand over](sigterm-drops-results-not-yet-handed-over.md)
 - [A site's restore dropped a call to a sibling](site-restore-drops-a-call-to-a-sibling.md)
 - [A site's restore failed calls between guests](site-restore-fails-calls-between-guests.md)
@@ -470,20 +497,25 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A stopping gateway dropped payments that it had passed on](stopping-gateway-drops-payments-it-passed-on.md)
 - [A tenant was told to stop its guest](tenant-is-told-to-stop-its-guest.md)
 - [One tenant's builds filled every archiver](tenants-churn-fills-the-archivers.md)
+- [Tenants' holds stalled a failover](tenants-holds-stall-a-failover.md)
 - [Two old disks pass for current ones (K18)](two-old-disks-pass-for-current.md)
 - [An undone upgrade killed an old program](undone-upgrade-kills-an-old-program.md)
 - [An undone upgrade stranded a fourth replica (K43)](undone-upgrade-strands-a-fourth-replica.md)
+- [An archiver that hosts could not reach hung a restore](unreachable-archiver-hangs-a-restore.md)
 - [A webhook that no gateway would send was committed](unsendable-webhook-is-committed.md)
 - [A repeat with no signature got a signer's reply](unsigned-repeat-gets-a-signers-reply.md)
 - [A fork from before `--allow-call` charged twice](until-before-allow-call-charges-twice.md)
 - [A restore brought back a withdrawn token or secret](until-brings-a-withdrawn-token-back.md)
 - [`--until` went by one gateway's calendar](until-goes-to-the-wrong-moment.md)
 - [`--until` took a stale archiver's end](until-takes-a-stale-archivers-end.md)
+- [An unused key was perhaps carried out](unused-key-is-perhaps-carried-out.md)
 - [An update of libc stopped hosts compiling](update-of-libc-stops-hosts-compiling.md)
 - [Upgrade drops a captures result](upgrade-drops-a-captures-result.md)
 - [An upgrade dropped a Go call that waited its turn](upgrade-drops-a-go-call-that-waits-its-turn.md)
+- [An upgrade drops unmarked work](upgrade-drops-unmarked-work.md)
 - [The guide restarted a missing unit](upgrade-guide-restarts-a-missing-unit.md)
 - [An upgrade still dropped a slow capture's result](upgrade-still-drops-a-slow-captures-result.md)
+- [An upgraded guest took a caller with no token](upgraded-guest-takes-a-caller-with-no-token.md)
 - [A password in UTF-16 locked a backup](utf16-password-locks-a-backup.md)
 - [Waiting go transaction loses deposits](waiting-go-transaction-loses-deposits.md)
 - [Responses that waited for room filled a gateway](waiting-responses-filled-a-gateway.md)
@@ -492,4 +524,3 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [An archiver's wrong calendar deleted stopped guests](wrong-calendar-empties-an-archiver.md)
 - [A wrong calendar ended a fork's 423](wrong-calendar-ends-a-forks-423.md)
 - [Zones outage puts a quorum in one zone](zones-outage-puts-a-quorum-in-one-zone.md)
-- [An archiver took its own copy in S3 for another's](late-put-stops-the-s3-copy.md)
