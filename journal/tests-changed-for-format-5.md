@@ -67,6 +67,8 @@ Also, `promises.roll` started only from format 3. `promises.roll.from-format-4` 
 | `promises.roll` | It restarts the archivers too. | Stricter |
 | `ManyCalls`, `LastRoom.HoldsBack…` and `OpenAgainAfterTheirLimitIsLowered` | A tighter ratio, and other scenes. All three are new. | Their checks are as strict, or stricter. |
 | `HeldSpans` | It demands each span's kind too. | Stricter |
+| `cluster.access`, again | A tenant's fields gain `restored_from`. | As strict: the list is still exact. |
+| `teller.js` | Its job and its request wake each other. | Stricter |
 | Planted bugs | Their edits follow moved code. | As strict |
 
 ## Sentences that might weaken a promise
@@ -82,6 +84,7 @@ A model that wrote none of these compared each with 7e8ce1c3.
 | manifest.md | An upgrade turns off an `overlap` that the manifest leaves out | **Weaker** than P130, by design, since [keeping it charged twice](bugs/removed-overlap-stays-and-charges-twice.md). The changelog has it. |
 | upgrades.md | An upgrade that removes a secret does not overlap | **Weaker** than P94, by design. The changelog has it. |
 | archive.md | An open call is sent again within 45 and ten minutes, not any hour | No weaker: that hour was a most. |
+| upgrades.md, archive.md | Calls that follow timeouts count as one chain. No old folder goes back after a lost etcd. | Both describe bugs, which stay known issues. |
 | archive.md | A guest comes back if S3 takes over 10 s to get its stop | Stronger than before, and still a known issue |
 
 ## Outside scripts that no longer pass

@@ -351,6 +351,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A continuation halted on one bad request](continuation-halts-on-one-bad-request.md)
 - [`--continue` took any backup of format 3](continue-takes-an-old-releases-hourly-backup.md)
 - [`--continue` took one file twice](continue-takes-one-file-twice.md)
+- [A continued fork was released amid a job](continued-fork-is-released-amid-a-job.md)
 - [A crashed import exhausted the hosts' memory](crashed-import-exhausts-the-hosts.md)
 - [A damaged module doomed later guests](damaged-module-dooms-later-guests.md)
 - [Dead merchants' names failed the bank's calls](dead-merchants-names-fail-the-banks-calls.md)
@@ -415,6 +416,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A move turned a sibling's decline into a timeout](move-turns-a-siblings-decline-into-unknown.md)
 - [A new guest pushed out the backups of a tenant's stopped one](namesake-deletes-a-tenants-backups.md)
 - [A guest that was deployed just after a rebuild was stopped with no archive](new-guest-after-a-rebuild-is-stopped-unarchived.md)
+- [A new leader's calendar had a namesake restored](new-leaders-calendar-restores-a-namesake.md)
 - [A new namesake took a sibling's call again](new-namesake-takes-a-siblings-call-again.md)
 - [Nodes of a machine share one user](nodes-of-a-machine-share-one-user.md)
 - [An old folder overwrote its copy in S3](old-archiver-overwrites-its-s3-copy.md)
@@ -445,6 +447,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A stale ledger served, though an archiver knew better](rebuild-takes-two-stale-replicas-for-current.md)
 - [Recipe books two orders as one](recipe-books-two-orders-as-one.md)
 - [A redirect to unescaped UTF-8 was garbled](redirect-garbles-an-accent.md)
+- [Four holes in the refill of stopped guests](refill-overwrites-a-sound-history.md)
 - [refused-restore-halts-a-quarantined-guest](refused-restore-halts-a-quarantined-guest.md)
 - [refused-restore-halts-a-rebuilt-guest](refused-restore-halts-a-rebuilt-guest.md)
 - [A refused stop threw away the last copy](refused-stop-throws-away-the-last-copy.md)
@@ -499,8 +502,10 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [One tenant's builds filled every archiver](tenants-churn-fills-the-archivers.md)
 - [Tenants' holds stalled a failover](tenants-holds-stall-a-failover.md)
 - [Two old disks pass for current ones (K18)](two-old-disks-pass-for-current.md)
+- [An unanswered restore left no note](unanswered-restore-leaves-no-used-note.md)
 - [An undone upgrade killed an old program](undone-upgrade-kills-an-old-program.md)
 - [An undone upgrade stranded a fourth replica (K43)](undone-upgrade-strands-a-fourth-replica.md)
+- [Unmarked work is misjudged](unmarked-work-is-misjudged.md)
 - [An archiver that hosts could not reach hung a restore](unreachable-archiver-hangs-a-restore.md)
 - [A webhook that no gateway would send was committed](unsendable-webhook-is-committed.md)
 - [A repeat with no signature got a signer's reply](unsigned-repeat-gets-a-signers-reply.md)
