@@ -94,6 +94,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [Keeping a host's snapshots sound](keeping-snapshots-sound.md)
 - [Prepare a restore, then commit](prepare-a-restore-then-commit.md): nothing is sealed or deleted before its successor has been rehearsed.
 - [One successor for a final backup](one-successor-for-a-final-backup.md): the stop records the file's state, and a restore uses that record up.
+- [Archivers refill each other](archivers-refill-each-other.md)
 
 ## Placement and control
 
@@ -117,6 +118,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [What a replica takes](what-a-replica-takes.md): and what one tenant may take of etcd.
 - [An old etcd](an-old-etcd.md): tombstones, and how a host tells that etcd has gone back.
 - [Rebuilding from the disks](rebuilding-from-the-disks.md): what a swap must leave behind, so that etcd can be lost.
+- [A late witness](a-late-witness.md)
 
 ## Cost and scale
 
@@ -247,3 +249,5 @@ The code and every check of it were written and run by models. Where an entry sa
 - [JavaScript's last silent differences, and its forms and encodings](javascript-iterators-and-forms.md): the packages that were tried, and a bug in `new`.
 - [Time zones and money in JavaScript](javascript-intl.md): the usual polyfill differed from Node in one date of nine, so the build reads Node's own ICU.
 - [Tests that were changed for format 5](tests-changed-for-format-5.md): a second reader's verdict on each.
+- [The tests that 0.2.0 weakened](tests-that-0.2.0-weakened.md): which were put back, and what they then showed.
+- [The faults that 0.2.0 admitted](the-faults-that-0.2.0-admitted.md): whether each of K1 to K105 is fixed or listed.

@@ -13,6 +13,9 @@ A model that wrote none of these changes read every removed or changed line of `
 | Two of `cluster.forks`, and `_review` in `tests/promises` | They use a later key or `--accept-keys`, where they demanded that a fresh UUIDv7 be served right after `--release`. | That demand was [the bug](bugs/fast-clients-repeat-charges-after-a-restore.md). `ForkedBackups` checks both sides of the five minutes. But the promise check no longer runs a plain `--release`. |
 | `Credentials.AnHonestRetryMayChangeAllElse` | The retry changes a nonce, and no longer a signature. | Narrower by [design](bugs/unsigned-repeat-gets-a-signers-reply.md). `KeysOfCallers` has the signatures. |
 | `test_sqlite` of `languages.ledgers` | It deploys with `--restart-on-crash`. | Needed by [design](bugs/log-file-lets-an-upgrade-empty-a-ledger.md). A crash there would now restart the guest, where it would have held it. |
+| Upgrades in `languages.tellers`, `checkouts` and `ledgers`, `cluster.manifest`, `cluster.large_ledgers` and `tests/promises` | They give `--discard-memory`. | Another model read this one and the next two. Needed by [design](bugs/a-key-lets-an-upgrade-empty-a-ledger.md). They would miss a needless refusal, but their checks of the books are the same. Some first had `--restart-on-crash`, which would have hidden a crash. |
+| Two tests of `Commits` in `cluster.restore_steps` | None, but hosts now have the state before the archiver is killed. | By its author's word their scene is easier, since the system has closed that window. `cluster.restore_sources` has the earlier one. |
+| `test_only_a_secret_that_is_there_can_be_unset` | It no longer unsets a certificate of a guest that has none. | Acceptable: the test is new, and an older one demands that this succeed. It now tries no misspelt certificate. |
 | The golden files | They hold format 5 in place of 4. | For a while no file pinned format 4's bytes. `tests/golden/format4` now does. |
 
 Also, `promises.roll` started only from format 3. `promises.roll.from-format-4` now starts from 0.2.0.
@@ -58,8 +61,14 @@ Also, `promises.roll` started only from format 3. `promises.roll.from-format-4` 
 | `cluster.open_gateway`, `SmallBackups`' open test, and that of a store's one key | They are plain tests: `cluster.kinds_of_keys`, `HoldAllThatAPauseCanParkAndAreCountedForIt` and `LedgerInMemory`. | Stricter. The last demands a refusal where it demanded the bug. |
 | The open test of unmarked work | It uses `time.AfterFunc`, since a sleeping goroutine is now awaited. | Stricter, with the new plain test |
 | The open test of a deployment before a rebuild | It is a plain test in `cluster.witnesses`, which first awaits the hosts' exits. | Stricter than an expected failure, but its scene is narrower. A deployment before any host has tried to join is still a known issue. |
-| `sim.rival-commands` | Half of its seeds have a retention, and end with forks. `check_fork` skips the checker's own questions. | Its checks are stricter. But only half of its seeds now have the default retention. |
+| `sim.rival-commands` | Half of its seeds have a retention, and end with forks. `check_fork` skips the checker's own questions. | Stricter. At first that halved the seeds with the default retention, so it now has twice as many. |
 | `StandingWaits` | Deleted | It went with its mend, which was undone. |
+| Two more open tests of `cluster.open_restore` | They are plain tests in `cluster.restore_sources` and `cluster.restore_choices`. The open one has a large ledger. | Stricter |
+| `promises.roll` | It restarts the archivers too. | Stricter |
+| `ManyCalls`, `LastRoom.HoldsBack…` and `OpenAgainAfterTheirLimitIsLowered` | A tighter ratio, and other scenes. All three are new. | Their checks are as strict, or stricter. |
+| `HeldSpans` | It demands each span's kind too. | Stricter |
+| `cluster.access`, again | A tenant's fields gain `restored_from`. | As strict: the list is still exact. |
+| `teller.js` | Its job and its request wake each other. | Stricter |
 | Planted bugs | Their edits follow moved code. | As strict |
 
 ## Sentences that might weaken a promise
@@ -75,6 +84,7 @@ A model that wrote none of these compared each with 7e8ce1c3.
 | manifest.md | An upgrade turns off an `overlap` that the manifest leaves out | **Weaker** than P130, by design, since [keeping it charged twice](bugs/removed-overlap-stays-and-charges-twice.md). The changelog has it. |
 | upgrades.md | An upgrade that removes a secret does not overlap | **Weaker** than P94, by design. The changelog has it. |
 | archive.md | An open call is sent again within 45 and ten minutes, not any hour | No weaker: that hour was a most. |
+| upgrades.md, archive.md | Calls that follow timeouts count as one chain. No old folder goes back after a lost etcd. | Both describe bugs, which stay known issues. |
 | archive.md | A guest comes back if S3 takes over 10 s to get its stop | Stronger than before, and still a known issue |
 
 ## Outside scripts that no longer pass
