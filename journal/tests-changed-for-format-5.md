@@ -69,6 +69,7 @@ Also, `promises.roll` started only from format 3. `promises.roll.from-format-4` 
 | `HeldSpans` | It demands each span's kind too. | Stricter |
 | `cluster.access`, again | A tenant's fields gain `restored_from`. | As strict: the list is still exact. |
 | `teller.js` | Its job and its request wake each other. | Stricter |
+| The test of `DearGuest`'s burst | It is expected to fail. | Its mend was undone, and the bug is a known issue again. |
 | Planted bugs | Their edits follow moved code. | As strict |
 
 ## Sentences that might weaken a promise

@@ -462,6 +462,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A restore fired timers early](restore-fires-timers-early.md)
 - [A restore took an older guest of the name](restore-takes-an-older-namesake.md)
 - [A restored guest repeated its random keys](restored-guest-repeats-its-random-keys.md)
+- [A restored guest's standby fetched four copies](restored-standby-fetches-four-copies.md)
 - [A result waited for more room than was kept for it](result-waits-for-room-it-does-not-need.md)
 - [A returning controller deposed healthy gateways](returning-controller-deposes-healthy-gateways.md)
 - [Revocations that passed no guard](revocations-that-passed-no-guard.md)
