@@ -70,6 +70,7 @@ Also, `promises.roll` started only from format 3. `promises.roll.from-format-4` 
 | `cluster.access`, again | A tenant's fields gain `restored_from`. | As strict: the list is still exact. |
 | `teller.js` | Its job and its request wake each other. | Stricter |
 | The test of `DearGuest`'s burst | It is expected to fail. | Its mend was undone, and the bug is a known issue again. |
+| The new test of `Codec`'s bound | It bounds only messages, and demands that stored data open. | As strict for what a host can send |
 | Planted bugs | Their edits follow moved code. | As strict |
 
 ## Sentences that might weaken a promise
