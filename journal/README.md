@@ -251,3 +251,4 @@ The code and every check of it were written and run by models. Where an entry sa
 - [Tests that were changed for format 5](tests-changed-for-format-5.md): a second reader's verdict on each.
 - [The tests that 0.2.0 weakened](tests-that-0.2.0-weakened.md): which were put back, and what they then showed.
 - [The faults that 0.2.0 admitted](the-faults-that-0.2.0-admitted.md): whether each of K1 to K105 is fixed or listed.
+- [What format 5 costs](what-format-5-costs.md): all its mends together, on a request's path.

@@ -448,6 +448,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [Recipe books two orders as one](recipe-books-two-orders-as-one.md)
 - [A redirect to unescaped UTF-8 was garbled](redirect-garbles-an-accent.md)
 - [Four holes in the refill of stopped guests](refill-overwrites-a-sound-history.md)
+- [An archiver's mark in etcd could fall](remounted-archivers-disk-passes-the-mark.md)
 - [refused-restore-halts-a-quarantined-guest](refused-restore-halts-a-quarantined-guest.md)
 - [refused-restore-halts-a-rebuilt-guest](refused-restore-halts-a-rebuilt-guest.md)
 - [A refused stop threw away the last copy](refused-stop-throws-away-the-last-copy.md)

@@ -136,6 +136,34 @@ class MissedEvents(RefillTest):
         self.launch("a2")
         self.assertRestores(1)
 
+    def test_nor_is_its_first_folder_after_it_ran_on_an_empty_one(self):
+        def mark():
+            return self.etcd().items("/tercet/state/last-blocks/a1")
+
+        self.start(hosts=3, archivers=3).deploy("till", "payments", "--archive=all")
+        for _ in range(100):
+            self.pay()
+        self.await_archived()
+        wait_until("etcd has its mark", lambda: any(int(block) for block, _ in mark().values()))
+        self.end("a1")
+        of_first = mark()
+        shutil.copytree(self.archive_of("a1"), self.cluster.folder / "first")
+        self.empty("a1")
+        self.launch("a1")
+        self.await_archived()
+        self.end("a3")
+        self.pay()
+        self.cluster.run("stop", "till", "--yes")
+        wait_until("the new folder has set the mark", lambda: mark() != of_first)
+
+        self.end("a2")
+        self.empty("a1")
+        (self.cluster.folder / "first").rename(self.archive_of("a1"))
+        self.launch("a1", "a3")
+        self.assertRefused(self.restore(), "1 of the 3 archivers")
+        self.launch("a2")
+        self.assertRestores(101)
+
     def test_a_refill_keeps_the_history_that_its_source_missed(self):
         cluster = self.start(hosts=3, archivers=3)
         cluster.deploy("till", "payments", "--retention-hours=1", "--archive=all")

@@ -100,6 +100,9 @@ void SiteWatcher::check_age_of_folder() {
   for (const auto& [id, succession] : store_.catalog().successions()) {
     if (!succession.runs.empty() && !fed_at_start_.contains(id)) store_.record(StopVouching{id});
   }
+  // The mark must never fall, and the folder that set it may have gone further before it was lost.
+  constexpr uint64_t kUnpublishedBlocks = uint64_t{1} << 32;
+  store_.record(SkipBlocks{std::max(published, store_.last_block()) + kUnpublishedBlocks});
 }
 
 void SiteWatcher::publish_last_block() {

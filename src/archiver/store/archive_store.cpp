@@ -88,6 +88,7 @@ Result<> ArchiveStore::read_disk() {
     journal_bytes_ += block.size();
     while (is_sound && !decoder.at_end()) {
       auto change = decoder.take<CatalogChange>();
+      if (const auto* skip = std::get_if<SkipBlocks>(&change)) last_block_ = skip->last;
       is_sound = decoder.ok();
       if (is_sound) catalog_.apply(std::move(change));
     }
@@ -147,6 +148,7 @@ std::string ArchiveStore::draw_name(std::string_view kind) {
 void ArchiveStore::record(CatalogChange change) {
   if (unwritten_.empty()) encode_to(unwritten_, ++last_block_);
   encode_to(unwritten_, change);
+  if (const auto* skip = std::get_if<SkipBlocks>(&change)) last_block_ = skip->last;
   for (const std::string& file : files_named_by(change)) {
     recorded_files_.insert(file);
     names_new_files_ = true;

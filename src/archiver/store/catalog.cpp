@@ -148,6 +148,7 @@ void Catalog::apply(CatalogChange change) {
           [&](const StopNotice& stop) {
             if (find(stop.succession)) succession(stop.succession).notes.stopped = stop.guest;
           },
+          [](const SkipBlocks&) {},
           [&](const StopVouching& old) {
             for (LogRun& run : succession(old.succession).runs) run.is_copy = true;
           },

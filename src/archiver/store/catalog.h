@@ -157,9 +157,15 @@ struct StopVouching {
   TERCET_FIELDS(succession)
 };
 
+// The journal's next block follows this number.
+struct SkipBlocks {
+  uint64_t last = 0;
+  TERCET_FIELDS(last)
+};
+
 using CatalogChange =
     std::variant<BeginRun, AppendEntries, ReviseSpec, AddBase, AskSeal, StoredBlob, SiteRecords,
-                 EndRun, SetRoster, AdoptRuns, StopNotice, StopVouching>;
+                 EndRun, SetRoster, AdoptRuns, StopNotice, StopVouching, SkipBlocks>;
 
 // From a base, as far as the log and the modules go. Valid until the catalog changes.
 struct ReplayRange {
