@@ -391,7 +391,7 @@ paths:
     parameters: [{name: guest, in: path, required: true, schema: {type: string}}]
     get:
       summary: A ticket for the guest's files, with which `tercet cp` calls a gateway. It lasts a minute.
-      description: Give one parameter, with a path below /data in lower-case hex, and the ticket allows only that. With none it allows all.
+      description: Give one parameter, with a path below /data in lower-case hex, and the ticket allows only that.
       parameters:
         - {name: list, in: query, schema: {type: string}}
         - {name: read, in: query, schema: {type: string}}
@@ -410,7 +410,7 @@ paths:
     parameters: [{name: id, in: path, required: true, schema: {type: string}}]
     get:
       summary: A ticket for the guest's files, with which `tercet cp` calls a gateway. It lasts a minute.
-      description: Give one parameter, with a path below /data in lower-case hex, and the ticket allows only that. With none it allows all.
+      description: Give one parameter, with a path below /data in lower-case hex, and the ticket allows only that.
       parameters:
         - {name: list, in: query, schema: {type: string}}
         - {name: read, in: query, schema: {type: string}}

@@ -6,8 +6,8 @@ Found by: a model's reading of the code.
 
 **Cause.** It signed only the guest and the time.
 
-**Mend.** It signs a `FilePurpose` too, which the history shows. The documented request with no parameter still gets a ticket for all, and the history says so.
+**Mend.** It signs a `FilePurpose` too, which the history shows. A request with no parameter gets 400.
 
 **Test.** `cluster.copying_files`
 
-**Cost.** One ticket, and one line of history, for each file.
+**Cost.** One ticket, and one line of history, for each file. The `cp`, `ls` and `rm` of 0.2.0 are refused, and say that they need 0.3.0.

@@ -41,14 +41,14 @@ class CopyingFiles(ClusterTest):
         for tenant in ("ann", "bob"):
             cluster.run("token", tenant, "--out", cluster.folder / tenant)
             url = cluster.deploy(f"{tenant}s", "mirror", "--tenant", tenant)
-            tickets[tenant] = cluster.admin(cluster.leader(), "GET", f"/v1/guests/{tenant}s/file-ticket").json
+            tickets[tenant] = cluster.admin(cluster.leader(), "GET", f"/v1/guests/{tenant}s/file-ticket?list=2e").json
         tercet("cp", self.local("rates", 10), "bobs:", "--cluster", cluster.folder / "bob")
         self.assertRefused(tercet("ls", "bobs", "--cluster", cluster.folder / "ann", check=False), "no guest")
         made, signature = tickets["bob"]["ticket"].split(".")
         for token in (None, tickets["ann"]["ticket"], f"{int(made) + 1}.{signature}",
                       json.loads((cluster.folder / "ann").read_text())["token"]):
             self.assertProblem(request("POST", tickets["bob"]["url"], b"x", token=token), 401)
-        self.assertProblem(request("POST", tickets["bob"]["url"], b"x", token=tickets["bob"]["ticket"]), 400)
+        self.assertProblem(request("POST", tickets["bob"]["url"], b"x", token=tickets["bob"]["ticket"]), 403)
         self.assertEqual(request("GET", url + "/echo").headers["X-Count"], "1")
 
     def test_a_ticket_allows_one_operation_on_one_path(self):
@@ -57,7 +57,8 @@ class CopyingFiles(ClusterTest):
         for name in ("rates", "cards"):
             cluster.run("cp", self.local(name, 10), "shop:")
         self.assertIn("write ./cards", cluster.run("history").stdout)
-        self.assertProblem(cluster.admin("c1", "GET", "/v1/guests/shop/file-ticket?raed=00"), 400)
+        for query in ("", "?raed=00"):
+            self.assertProblem(cluster.admin("c1", "GET", f"/v1/guests/shop/file-ticket{query}"), 400)
         given = cluster.admin("c1", "GET", f"/v1/guests/shop/file-ticket?read={b'rates'.hex()}").json
         read, remove = 1, 3
 

@@ -94,7 +94,7 @@ class Misspellings(ClusterTest):
         self.assertEqual(set(CHANGING_VERBS) - {use[:2] for use in uses}, NEED_A_SCENE)
         for method, pattern, name, body in uses:
             before = len(cluster.run("history").stdout.splitlines())
-            reply = cluster.admin("c1", method, pattern.replace("*", name), body)
+            reply = cluster.admin("c1", method, pattern.replace("*", name).replace("ticket", "ticket?list=2e"), body)
             self.assertLess(reply.status, 300, f"{method} {pattern}: {reply.body}")
             self.assertGreater(len(cluster.run("history").stdout.splitlines()), before, f"{method} {pattern}")
 

@@ -49,6 +49,7 @@ class Description(ClusterTest):
         port = operation["tags"][0]
         origin = self.cluster.nodes[node or NODES[port]]["url" if port == "client" else "admin_url"]
         path = re.sub(r"\{(\w+)\}", lambda hole: str(parameters.get(hole[1], "-")), operation["path"])
+        path += "?list=2e" if name.endswith("FileTicket") else ""
         return request(operation["method"], origin + path, body, headers, self.tokens.get(who))
 
     def call(self, name, status, body=None, **options):

@@ -23,7 +23,8 @@ FilePurpose FilePurpose::of(const FileOrder& order) {
 Result<FilePurpose> FilePurpose::parse(ByteView text) {
   constexpr ByteView kOperations[] = {"list", "read", "write", "remove"};
   if (text.starts_with('?')) text.remove_prefix(1);
-  if (text.empty()) return FilePurpose{};
+  if (text.empty())
+    return fail("a ticket needs an operation and a path, which `tercet` names from 0.3.0 on");
   const size_t mark = text.find('=');
   FilePurpose purpose{std::string(text.substr(0, mark)), from_hex(text.substr(mark + 1))};
   if (std::ranges::count(kOperations, purpose.operation) > 0 && purpose.text() == text)
@@ -31,8 +32,6 @@ Result<FilePurpose> FilePurpose::parse(ByteView text) {
   return fail("give one of list, read, write or remove, with a path in lower-case hex");
 }
 
-std::string FilePurpose::text() const {
-  return operation.empty() ? "" : operation + "=" + to_hex(path);
-}
+std::string FilePurpose::text() const { return operation + "=" + to_hex(path); }
 
 }  // namespace tercet

@@ -9,11 +9,11 @@
 namespace tercet {
 
 struct FilePurpose {
-  std::string operation;  // "list", "read", "write" or "remove". If empty, all is allowed.
+  std::string operation;  // "list", "read", "write" or "remove".
   Bytes path;
 
   static FilePurpose of(const FileOrder& order);
-  // "OPERATION=PATH", with the path in hex, or nothing. A leading question mark is skipped.
+  // "OPERATION=PATH", with the path in hex. A leading question mark is skipped.
   static Result<FilePurpose> parse(ByteView text);
   std::string text() const;
 

@@ -14,7 +14,6 @@ constexpr Duration kGatewayTimeout = 2s;
 
 std::string describe(const FilePurpose& purpose) {
   constexpr size_t kLongestPathShown = 128;
-  if (purpose.operation.empty()) return "any operation on any file";
   return fmt::format("{} {}", purpose.operation,
                      absl::Utf8SafeCEscape(purpose.path.substr(0, kLongestPathShown)));
 }

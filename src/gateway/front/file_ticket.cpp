@@ -10,10 +10,10 @@
 namespace tercet::front {
 namespace {
 
-// SECOND.SIGNATURE, and then ~PURPOSE if it has one.
+// SECOND.SIGNATURE~PURPOSE
 std::string sign_ticket(ByteView key, int64_t second, ByteView purpose) {
-  return fmt::format("{}.{}{}{}", second, to_hex(keyed_hash(key, encode(second).append(purpose))),
-                     purpose.empty() ? "" : "~", purpose);
+  return fmt::format("{}.{}~{}", second, to_hex(keyed_hash(key, encode(second).append(purpose))),
+                     purpose);
 }
 
 ByteView purpose_in(ByteView ticket) {
@@ -42,7 +42,6 @@ bool is_file_ticket(ByteView ticket, ByteView key, WallTime now) {
 }
 
 bool ticket_allows(ByteView ticket, ByteView order) {
-  if (purpose_in(ticket).empty()) return true;
   const std::optional<FileOrder> decoded = decode<FileOrder>(order);
   return decoded && FilePurpose::of(*decoded).text() == purpose_in(ticket);
 }
