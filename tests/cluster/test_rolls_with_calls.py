@@ -85,12 +85,23 @@ class RollsWithCalls(ShopTest):
         self.assertIn("open calls", self.cluster.guest("shop")["reason"])
         self.assert_a_new_gateway_repeats_nothing()
 
-    def test_the_operator_can_give_such_a_gateway_its_guest_back(self):
+    def test_no_move_gives_a_guest_with_calls_to_such_a_gateway(self):
         cluster = self.hold_a_call_at_an_old_gateway()
-        self.bank.answering.set()
         self.restart_the_old_gateway()
-        cluster.run("move", "shop", "g1")
-        self.assertEqual(self.charge(2).status, 200)
+        self.assertRefused(cluster.run("move", "shop", "g1", check=False), "open calls")
+        self.assert_a_new_gateway_repeats_nothing()
+
+    def test_a_roll_restarts_no_gateway_with_guests_until_a_newer_controller_is_up(self):
+        cluster = self.start(nodes_build=LAST_RELEASE, hosts=4, machines=4, gateways=2, controllers=2)
+        self.open_shop("shop", "--gateway=g1", bank_honours_keys=False)
+        roll = ("roll", "--run=false {machine}")
+        self.assertRefused(cluster.run(*roll, "--machine=m1", check=False), "controllers first")
+        self.assertRefused(cluster.run(*roll, check=False), "`false m2` failed")
+        cluster.run("drain", "--machine=m2", "--undo")
+        cluster.kill("c2")
+        cluster.up()
+        wait_until("it leads", lambda: cluster.leader() == "c2")
+        self.assertRefused(cluster.run(*roll, check=False), "`false m1` failed")
 
     def test_a_quarantined_guest_is_repaired_only_onto_a_new_gateway(self):
         cluster = self.hold_a_call_at_an_old_gateway()

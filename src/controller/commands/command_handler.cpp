@@ -7,6 +7,7 @@
 #include "cluster/records/keys.h"
 #include "common/base/format_rules.h"
 #include "common/model/caller_identity.h"
+#include "controller/policy/gateway_policy.h"
 #include "controller/policy/timings.h"
 #include "controller/recovery/lost_records.h"
 
@@ -20,6 +21,16 @@ constexpr size_t kMaxRevoked = 4096;
 // For each tenant. A change rewrites all of a guest's settings, and failovers queue behind it.
 constexpr Duration kHoldChangeGap = 500ms;
 constexpr uint32_t kHoldChangeBurst = 8;
+
+namespace {
+
+tl::unexpected<Refusal> repeats_calls(const GatewayId& gateway) {
+  return refuse(Kind::kConflict,
+                "{} is of format 3, and would send the guest's open calls again: upgrade it first",
+                gateway);
+}
+
+}  // namespace
 
 tl::unexpected<Refusal> CommandHandler::why_not_found(const std::string& name,
                                                       const Actor& by) const {
@@ -77,10 +88,12 @@ void CommandHandler::move(const std::string& name, const GatewayId& gateway, Don
   if (!parts_.state.gateways().at(gateway).may_serve(guest.tenant())) {
     return done(dedicated_to_another(gateway));
   }
+  const bool is_there = guest.assignment().gateway == gateway && !parts_.health.is_orphan(guest);
+  if (!is_there && would_repeat_calls(parts_.state.observe(parts_.health), guest, gateway))
+    return done(repeats_calls(gateway));
   parts_.state.choose_gateway(guest.id(), gateway);
   parts_.actions.note(by, {.verb = "move", .subject = name, .detail = "to " + gateway.value});
-  if (guest.assignment().gateway == gateway && !parts_.health.is_orphan(guest))
-    return parts_.waiters.add(guest.id(), {}, std::move(done));
+  if (is_there) return parts_.waiters.add(guest.id(), {}, std::move(done));
   parts_.gateways.move(guest, gateway, Handover::Cause::kOrdered);
   parts_.waiters.add(guest.id(), {guest.assignment().epoch.value + 1}, std::move(done));
 }
@@ -106,6 +119,9 @@ void CommandHandler::force_recovery(const std::string& name, Done<> done, const 
     return done(
         refuse(Kind::kConflict, "{} is not waiting for its hosts, so there is no need", name));
   }
+  if (const GatewayId& own = guest.assignment().gateway;
+      would_repeat_calls(parts_.state.observe(parts_.health), guest, own))
+    return done(repeats_calls(own));
   context_.log(fmt::format("{}: an operator forces its recovery", name));
   parts_.state.force_recovery(guest.id(), parts_.kept.most_forced_recoveries(guest.id()));
   note({"recover", name}, std::move(done), by);
