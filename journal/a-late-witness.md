@@ -10,5 +10,3 @@ Each disk that is up is just as it would be after a power cut at the moment of t
 | Wait for them for some seconds | It closes only a race at boot, and delays every cold start with a dead node. Not built. |
 | Have every rebuild wait for them | `AfterARebuild`, in `cluster.unknown_archivers`, demands service without them. |
 | Have a rebuild wait if a seat is lost | Chosen. An operator is at hand, and that is the case in which the disks prove least. |
-
-**Seats in one zone (K15)** have the same shape. A cluster can be given its third zone at any moment, and what was confirmed until then is in one zone until it is copied. To refuse inputs meanwhile would save none of it. Before format 5, old nodes take mates among three seats for a damaged record.

@@ -10,7 +10,7 @@ K65 to K80 of the list of known issues were read for one question: under the def
 | K69 a full room for keys | Yes, if the guest has no callers' token. | [Mended in part](bugs/one-client-filled-the-room-for-keys.md). |
 | K70 credentials come back | Yes. | [Mended](what-is-withdrawn-stays-withdrawn.md). |
 | K71 etcd takes a revoked key | Only a node that was trusted with everything. | Open. etcd needs a list of revoked certificates on its own machines, which no command reaches. `tercet rotate authority` ends it. |
-| K72 a former host foresees random numbers | Yes. | Open. A restore gives a new seed, and the steps after a revocation now say so. A mend is an entry of the log that reseeds the guest after each change of seats. |
+| K72 a former host foresees random numbers | Yes. | [Mended](bugs/a-former-host-foresaw-random-bytes.md). |
 | K73 one process for many tenants | Only with a bug in the parser or interpreter. None is known. | Stands. A process for each tenant is a new host. |
 | K74 a broken host floods others | Yes. | [Mended](bugs/a-broken-host-exhausted-other-nodes.md), for memory. |
 | K75 one origin, and names after a day | Only a guest that browsers call without a host name, or one that was stopped. | Stands. To hold names for good would let one tenant keep a thousand from all others. |

@@ -7,8 +7,15 @@ No script. Found by: CI, where `WithAnUpgradeUnderWay` in `test_old_etcd.py` fai
 **Cause.** Tokens were checked only against etcd's settings. The guest's own gateway hears first that an upgrade has taken over, then the leader, and last the gateways' watches of etcd.
 That takes a few milliseconds, but as long as etcd or the controllers are away.
 
-**Mend.** The guest's gateway checks each request's mark against the settings that the guest runs under, with the function that the relay uses. It answers 503 and not 401, since a request that was read under the old settings may well have had the new token.
+**Mend.** The guest's gateway checks each request's mark against the settings that the guest runs under, with the function that the relay uses.
 
-**Test.** `AnUpgradeWithAToken` in `unit.gateway`. The cluster test is unchanged.
+At first it answered 503, since a request that was read under the old settings may well have had the new token. That refused rightful callers, against P55. Now nobody needs etcd's word of the outcome:
 
-**Cost.** Callers are refused between such an upgrade's end and etcd's word of it. A guest with a token has one or two more checksums of 64 bytes for each request.
+- If the guest had no token, the request still has its header. The guest's gateway checks that, takes it out, and names the caller as the first gateway would have.
+- If it had one, every gateway also lets the token of the ordered upgrade through, and the guest's own says which counts.
+
+Others get 401.
+
+**Test.** `AnUpgradeWithAToken` in `unit.gateway`, and `cluster.upgraded_tokens`.
+
+**Cost.** A guest with a token has one or two more checksums of 64 bytes for each request.

@@ -26,20 +26,6 @@ class Operator(GoingBack):
         demand(cluster.guest("shop")["state"] != "serving", "it serves with one of two payments")
 
     @open_bug
-    def test_the_disks_of_former_hosts_do_not_foretell_random_bytes(self):
-        cluster = self.start(hosts=6, machines=6, archivers=0)
-        self.open_shop("shop", "--env=ATTEMPTS=2", "--on=h1,h2,h3")  # It then draws its own keys.
-        cluster.kill(*cluster.ids("h"))
-        self.copy("etcd", "controllers", "hosts")
-        cluster.run("drain", "h1", "h2", "h3")
-        self.assertEqual(self.charge(1).status, 200)
-        cluster.down()
-        self.put_back("etcd", "controllers", "hosts")
-        cluster.up()
-        self.assertEqual(self.charge(2).status, 200)
-        demand(self.bank.keys[1] != self.bank.keys[2], "the former hosts drew the same 16 bytes")
-
-    @open_bug
     def test_etcd_refuses_a_revoked_gateway(self):
         cluster = self.start(hosts=3, gateways=2)
         cluster.ended.add("g2")

@@ -2,7 +2,8 @@
 
 import json
 
-from harness import ClusterTest, check_placement, tercet, wait_until
+from going_back import etcd_for
+from harness import ClusterTest, check_placement, request, tercet, wait_until
 
 PAYMENT = {"from": 1, "to": 2, "amount": 1}
 
@@ -30,6 +31,25 @@ class Zones(ClusterTest):
 
         cluster.up()
         wait_until("the seats have spread", lambda: cluster.status()["guests_sharing_a_zone"] == 0)
+
+    def test_seats_in_one_zone_of_three_confirm_nothing_until_one_has_moved(self):
+        cluster = self.start(hosts=7, zones=3, archivers=0)
+        cluster.run("drain", "h2", "h5")
+        cluster.kill("h3", "h6")
+        etcd = etcd_for(cluster, "c1")
+        record = etcd.record(key := "/tercet/state/hosts/h3")
+        for host in ("h3", "h6"):
+            wait_until("it is forgotten", lambda host=host: cluster.run("forget", host, check=False).returncode == 0)
+        url = cluster.deploy("shop", "payments", "--on=h1,h4,h7", "--gateway=g1")
+        self.assertEqual(self.pay("shop"), 1_000_001)
+        self.assertTrue(etcd.write(key, record))  # As if a host of the third zone had come, and died.
+        wait_until("requests are refused", lambda: request("GET", url + "/total").status == 503)
+        self.assertProblem(request("POST", url + "/transfer", PAYMENT), 503)
+        self.assertIn("one zone", cluster.guest("shop")["reason"])
+
+        cluster.run("drain", "h2", "--undo")
+        self.assertEqual(self.pay("shop"), 1_000_002)
+        self.assertIn("h2", cluster.seats("shop"))
 
     def test_a_plan_has_room_for_a_zone_exactly_if_its_loss_pauses_no_guest(self):
         def plan(*flags):

@@ -136,6 +136,8 @@ constexpr Rule reports_calendars{Format::kFifth};
 
 // What format 5 added to the engine.
 
+// Entries bring a guest's RandomStream fresh entropy.
+constexpr Rule reseeds{Format::kFifth};
 // No step depends on an input whose time has yet to come.
 constexpr Rule hides_future_inputs{Format::kFifth};
 // An old program that drains is ended just at its limits, and not where a host next looks.

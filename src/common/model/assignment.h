@@ -140,6 +140,9 @@ struct Assignment {
   // without any one.
   std::vector<HostId> zone_mates;
   std::vector<HostId> next_zone_mates;  // After the change that is under way, if there is one.
+  // The cluster has three zones, and all seats are in one. They must still be a quorum, or none of
+  // them could be moved. So it is the gateway that takes no request meanwhile.
+  bool is_in_one_zone = false;
 
   bool has_four_seats() const { return seats.size() == kMostSeats; }
   std::vector<HostId> seat_hosts() const {
@@ -161,7 +164,7 @@ struct Assignment {
 
   TERCET_FIELDS(version, epoch, gateway, gateway_incarnation, gateway_machine, seats, learner,
                 standby, fresh, forced, forgotten, format, takeover, hurried_learner, reserve,
-                known_tokens, archivers, retiring, zone_mates, next_zone_mates)
+                known_tokens, archivers, retiring, zone_mates, next_zone_mates, is_in_one_zone)
 };
 
 enum class ReplicaState : uint8_t {

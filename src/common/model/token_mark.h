@@ -22,6 +22,17 @@ inline bool accepts_token(const GuestSpec& spec, uint64_t mark) {
   return spec.caller_token_hash.empty() || mark == kSiblingToken || mark == kNewerToken ||
          std::ranges::count(caller_token_hashes(spec), mark, mark_of_token) > 0;
 }
+// Only the guest's own gateway knows when an upgrade takes over. So the token that it would bring
+// is let through to there.
+inline std::vector<std::string> present_and_coming_token_hashes(const GuestSpec& spec) {
+  std::vector<std::string> hashes = caller_token_hashes(spec);
+  if (spec.upgrade) [[unlikely]] {
+    std::ranges::move(
+        caller_token_hashes({.caller_token_hash = spec.upgrade->to.caller_token_hash}),
+        std::back_inserter(hashes));
+  }
+  return hashes;
+}
 constexpr ByteView kTokenHasChanged =
     "the guest's callers' token has changed, and this gateway has yet to hear of it";
 

@@ -50,10 +50,13 @@ GuestStatus StatusReporter::describe_without_yields(const Guest& guest) const {
   } else if (health_.is_orphan(guest)) {
     report.reason = fmt::format("gateway {} is down: start it, or another", assignment.gateway);
     if (may_have_open_calls(guest) && !format_rules::sends_calls_at_most_once(state_.format()))
-      report.reason +=
-          ". One of format 3 would send its open calls again, and gets it only by `tercet move`";
+      report.reason += ". One of format 3 would send its open calls again, and so does not get it";
   } else if (guest.report) {
     report = *guest.report;
+    if (assignment.is_in_one_zone && report.state == GuestState::kServing) {
+      report.state = GuestState::kPaused;
+      report.reason = "all its seats are in one zone, so requests wait until one has moved";
+    }
   }
   status.state = report.state;
   status.reason = report.reason;

@@ -75,7 +75,7 @@ std::vector<HostId> choose_zone_mates(const placement::Fleet& fleet, const Guest
   if (must_outlast_a_zone(fleet) && format_rules::names_all_zone_mates(assignment.format)) {
     std::vector<HostId> mates;
     for (const std::vector<HostId>& zone : zones) {
-      // All seats are in one zone only if they were placed before the cluster had three.
+      // See Assignment::is_in_one_zone.
       if (zone != seats) mates.insert(mates.end(), zone.begin(), zone.end());
     }
     return mates;
@@ -90,6 +90,13 @@ std::vector<HostId> choose_zone_mates(const placement::Fleet& fleet, const Guest
     if (zone.size() == 2 && (has_a_partner || !assignment.learner)) return zone;
   }
   return {};
+}
+
+bool needs_a_second_zone(const placement::Fleet& fleet, const Assignment& assignment) {
+  if (!must_outlast_a_zone(fleet) || !format_rules::names_all_zone_mates(assignment.format))
+    return false;
+  const std::vector<HostId> seats = assignment.seat_hosts();
+  return std::ranges::count(list_zone_sharers(fleet, seats), seats) > 0;
 }
 
 std::optional<placement::Place> find_only_zone(const placement::Fleet& fleet, const Guest& guest,

@@ -17,6 +17,8 @@ placement::Footprint footprint_of(const Guest& guest, placement::Fleet& fleet);
 // guest's pace until a seat has moved. A cluster of two zones would pay that for ever, and does
 // not.
 
+// For Assignment::is_in_one_zone.
+bool needs_a_second_zone(const placement::Fleet& fleet, const Assignment& assignment);
 // What `assignment`, which the guest has or is about to have, needs as its next_zone_mates.
 std::vector<HostId> choose_zone_mates(const placement::Fleet& fleet, const Guest& guest,
                                       const Assignment& assignment);

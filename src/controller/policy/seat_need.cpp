@@ -73,7 +73,8 @@ Need weigh(const Observation& seen, const Guest& guest, const HostId& seat) {
     return Need::kStuck;
   }
   const bool planned =
-      seen.draining.contains(seat) || find_crowded_seat(seen.fleet, guest.id()) == leaving;
+      seen.draining.contains(seat) || find_crowded_seat(seen.fleet, guest.id()) == leaving ||
+      (guest.assignment().is_in_one_zone && seat == guest.assignment().seats.back().host);
   if (planned) return Need::kPlanned;
   return guest.is_late_on(seat) ? Need::kLate : Need::kNone;
 }

@@ -9,7 +9,7 @@ namespace tercet::controller {
 enum class Need {
   kNone,
   kLate,  // See ReplicaReport::late. While it stays, one neighbour on another host decides slips.
-  kPlanned,  // Its host is draining, or shares a machine with another of the seats.
+  kPlanned,  // Its host is draining, or shares a machine with another seat, or a zone with all.
   kSlow,
   kStuck,    // It is being rebuilt in place, and gets nowhere.
   kSilent,   // It does not keep up, and the controller misses its host's heartbeat too.

@@ -65,7 +65,8 @@ bool StandbyKeeper::review(const Observation& seen, const Guest& guest) {
   if (has_a_needless_seat(seen, guest)) drop(guest, "which it no longer needs");
   // Hosts may have been given other zones, and a guest that was rebuilt has no zone mates yet.
   if (const Assignment& assignment = guest.assignment();
-      assignment.next_zone_mates != choose_zone_mates(seen.fleet, guest, assignment))
+      assignment.next_zone_mates != choose_zone_mates(seen.fleet, guest, assignment) ||
+      assignment.is_in_one_zone != needs_a_second_zone(seen.fleet, assignment))
     state_.reassign(guest.id(), assignment);
   if (!should_add_standby(seen, guest) || retry_at_.contains(guest.id()) ||
       building_.size() >= most_builds(seen.fleet)) {

@@ -234,6 +234,7 @@ void ClusterState::revive(GuestRecord record) {
   amend_new_guest_(record.spec, record.assignment);
   Guest& guest = admit(std::move(record));
   guest.record.assignment.next_zone_mates = choose_zone_mates(fleet_, guest, guest.assignment());
+  guest.record.assignment.is_in_one_zone = needs_a_second_zone(fleet_, guest.assignment());
   write(nullptr, &guest.record);
 }
 
@@ -516,6 +517,7 @@ void ClusterState::rewrite(Guest& guest, GuestRecord record) {
     guest.standby = guest.reserve;
   }
   record.assignment.next_zone_mates = choose_zone_mates(fleet_, guest, record.assignment);
+  record.assignment.is_in_one_zone = needs_a_second_zone(fleet_, record.assignment);
   // No input has been accepted yet, so there is none to copy to another zone first.
   if (guest.assignment().fresh && !record.assignment.extra())
     record.assignment.zone_mates = record.assignment.next_zone_mates;

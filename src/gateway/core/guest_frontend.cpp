@@ -7,6 +7,7 @@
 #include "common/base/format_rules.h"
 #include "common/base/probe.h"
 #include "common/exchange/problems.h"
+#include "common/model/caller_namer.h"
 #include "common/model/format3_checked_key.h"
 #include "common/model/token_mark.h"
 #include "gateway/core/fork_doubt.h"
@@ -42,6 +43,11 @@ constexpr Response kForkInReview =
 constexpr Response kBodyOverFormat =
     TERCET_PROBLEM(413, "Content Too Large", "invalid_request_error",
                    "The body is too long: this guest takes 1 MiB until it is upgraded.");
+constexpr Response kNeedsToken{
+    401, "Content-Type: application/problem+json\r\nWWW-Authenticate: Bearer\r\n",
+    Response(TERCET_PROBLEM(401, "Unauthorized", "authentication_error",
+                            "This guest needs its callers' bearer token"))
+        .body};
 constexpr ByteView kMoved = "the guest has moved";
 constexpr ByteView kNoAnswer = "the guest has not answered in time";
 constexpr ByteView kContinuedElsewhere = "it has been restored from the archive, and goes on there";
@@ -96,7 +102,8 @@ GuestFrontend::GuestFrontend(const GuestSpec& spec, const Assignment& assignment
           spec, loop, sequencer_, pending_,
           {std::bind_front(&GuestFrontend::release, this),
            std::bind_front(&GuestFrontend::acknowledge_before, this), request_poll_, &archive_})),
-      tokens_(spec, assignment) {
+      tokens_(spec, assignment),
+      is_in_one_zone_(assignment.is_in_one_zone) {
   set_members(assignment.members());
 }
 
@@ -117,6 +124,7 @@ void GuestFrontend::reassign(const GuestSpec& spec, const Assignment& assignment
   // An upgrade takes effect here before etcd knows of its outcome.
   if (spec.revision >= spec_.revision) adopt(spec);
   tokens_.on_assignment(assignment);
+  is_in_one_zone_ = assignment.is_in_one_zone;
   sequencer_.order_upgrade(spec_.upgrade);
   set_members(assignment.members());
   sequencer_.reassign(assignment, loop_.now());
@@ -147,6 +155,13 @@ protocol::CalendarVote GuestFrontend::calendar_vote(const Assignment& assignment
     vote.seats.push_back({seat.machine, links_.calendar_of(seat)});
   }
   return vote;
+}
+
+Digest GuestFrontend::draw_entropy() {
+  Digest entropy;
+  keyed_hash(options_.entropy_key, encode(spec_.id, epoch_, sequencer_.log().last()))
+      .copy(reinterpret_cast<char*>(&entropy), sizeof entropy);
+  return entropy;
 }
 
 // Inbound.
@@ -184,12 +199,26 @@ void GuestFrontend::doubt_early_requests() {
 }
 
 void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond, Arrival arrival) {
+  if (arrival.token == kNoToken && !spec_.caller_token_hash.empty()) [[unlikely]] {
+    CallerNamer namer;
+    ClientInput checked = sent;
+    if (const auto mark = namer.check_late(spec_, sequencer_.format(), checked)) {
+      arrival.token = *mark;
+      return submit(checked, await, std::move(respond), arrival);
+    }
+  }
   const ClientInput input = as_logged(sent, await);
   const RealTime now = loop_.now();
   const auto refuse = [&](Verdict verdict, ByteView reason) {
     ++refused_;
     usage_.count({verdict});
     respond({.verdict = verdict, .reason = reason});
+  };
+  const auto refuse_with = [&](const Response& response) {
+    const Answer refusal{.verdict = Verdict::kReplied, .reply = {.response = response}};
+    ++refused_;
+    usage_.count(refusal);
+    respond(refusal);
   };
   if (sequencer_.deposed() && options_.pass_on) {
     return options_.pass_on(spec_.id, epoch_, input, await, std::move(respond), arrival);
@@ -199,15 +228,10 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
   ++requests_;
   if (sequencer_.deposed()) return refuse(Verdict::kUnavailable, kMoved);
   if (may_lack_its_token(spec_, sent, arrival.token)) return refuse(Verdict::kUnavailable, kNotNow);
-  if (arrival.token != 0 && !accepts_token(spec_, arrival.token))
-    return refuse(Verdict::kUnavailable, kTokenHasChanged);
+  if (arrival.token != 0 && !accepts_token(spec_, arrival.token)) return refuse_with(kNeedsToken);
   const size_t size = input.request.body.size();
-  if (size > max_body(spec_.format)) [[unlikely]] {
-    const Answer refusal{.verdict = Verdict::kReplied, .reply = {.response = kBodyOverFormat}};
-    ++refused_;
-    usage_.count(refusal);
-    return respond(refusal);
-  }
+  if (size > max_body(spec_.format)) [[unlikely]]
+    return refuse_with(kBodyOverFormat);
   pending_.note_overdue(round_down(now, spec_.timing.tick) - OverdueRequests::kAge);
   if (pending_.join_original(input, await, respond, sequencer_.format())) {
     TERCET_PROBE("gateway: a retry joined its original");
@@ -306,7 +330,7 @@ bool GuestFrontend::takes_results(RealTime now) const {
 }
 
 bool GuestFrontend::has_inputs_for(RealTime tick) const {
-  return (!move_.has_begun() && pending_.has_inputs_for(tick)) || has_dismissals() ||
+  return (!holds_requests() && pending_.has_inputs_for(tick)) || has_dismissals() ||
          tokens_.has_news() || (calls_.has_results_for(tick) && takes_results(tick)) ||
          piece_source(tick) != PieceSource::kNone;
 }
@@ -317,7 +341,7 @@ GuestFrontend::PieceSource GuestFrontend::piece_source(RealTime tick) const {
   if (calls_.is_amid_large() || (calls_.has_large_for(tick) && takes_results(tick)))
     return PieceSource::kResult;
   const bool begins_request =
-      pending_.has_large_for(tick) && !move_.has_begun() && takes_results(tick);
+      pending_.has_large_for(tick) && !holds_requests() && takes_results(tick);
   return begins_request ? PieceSource::kRequest : PieceSource::kNone;
 }
 
@@ -355,7 +379,7 @@ void GuestFrontend::seal(RealTime now) {
   usage_.count_results(results.inputs);
   // While it quiesces, those who are already in may be waiting for these results.
   const bool had_token_news = tokens_.has_news();
-  if (move_.has_begun() || had_token_news) pending_.hold_back();
+  if (holds_requests() || had_token_news) pending_.hold_back();
   const bool has_results = results.count > 0 || !calls_answered_in(piece).empty();
   results.count += tokens_.take(results.inputs);
   if (halt_voted_) results.count += pending_.take_dismissals(results.inputs);

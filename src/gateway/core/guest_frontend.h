@@ -90,9 +90,11 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void on_voted(Output output) override;
   void on_adopted(ByteView inputs) override { calls_.note_logged(inputs); }
   protocol::CalendarVote calendar_vote(const Assignment& assignment) const override;
+  Digest draw_entropy() override;
 
   void set_members(std::vector<Member> members);
   RealTime note_arrival(RealTime received);
+  bool holds_requests() const { return move_.has_begun() || is_in_one_zone_; }
   bool takes_results(RealTime now) const;
   // What a planned move waits for.
   bool has_work_in_flight() const;
@@ -152,6 +154,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   std::optional<VirtualTime> quiet_at_;  // In a review: see kQuietAfterReview.
   const std::unique_ptr<Egress> egress_;
   TokenLog tokens_;
+  bool is_in_one_zone_;  // The assignment's.
   PlannedMove move_{sequencer_};
   GuestLog log_;
   ReportedFill fill_;

@@ -35,7 +35,8 @@ struct CallHandler {
 
 struct GatewayOptions {
   Duration reply_timeout = CallSettings::kUsualReplyTimeout;  // Unless a guest has its own.
-  Bytes log_key;  // The secret of protocol::LogAuthenticator.
+  Bytes log_key;      // The secret of protocol::LogAuthenticator.
+  Bytes entropy_key;  // Drawn by this process, for the entropy that it gives its guests.
   protocol::Checkpointer::Ages checkpoint_ages;
   // If other threads read the clients: whether they have submitted all that arrived before a tick.
   // After a false, Gateway::on_clients_read() must follow.

@@ -9,8 +9,6 @@
 #include "common/base/overloaded.h"
 #include "common/exchange/file_order.h"
 #include "common/exchange/large_body.h"
-#include "common/model/caller_identity.h"
-#include "common/model/format3_checked_key.h"
 #include "common/model/token_mark.h"
 #include "gateway/front/client_origin.h"
 #include "gateway/front/file_ticket.h"
@@ -59,7 +57,7 @@ std::optional<uint64_t> check_token(const GuestSpec& spec, ByteView headers) {
   if (!token) return std::nullopt;
   const std::string hash = to_hex(sha256(*token));
   const bool is_known =
-      std::ranges::any_of(caller_token_hashes(spec), [&](const std::string& known) {
+      std::ranges::any_of(present_and_coming_token_hashes(spec), [&](const std::string& known) {
         return hash.size() == known.size() &&
                CRYPTO_memcmp(hash.data(), known.data(), hash.size()) == 0;
       });
@@ -258,14 +256,7 @@ void Front::submit(const Directory::Here& guest, const Request& request, uint64_
   const Format format = std::max(spec.format, guest.format);
   const bool is_checked = !spec.caller_token_hash.empty() && !input.key.empty();
   const ByteView checked = is_checked ? http::bearer_token(request.headers).value_or("") : "";
-  if (!input.key.empty() && format_rules::identifies_callers(format)) {
-    input.caller = identify_caller(spec, headers_, is_checked ? sha256(checked) : "", caller_);
-    if (input.caller->is_token_checked)
-      input.caller->format2_print = print_ = CheckedKey::print_of(spec, request.headers);
-  } else if (is_checked) {
-    input.key = caller_ =
-        CheckedKey::join(input.key, checked, CheckedKey::print_of(spec, request.headers));
-  }
+  namer_.name(spec, format, checked, request.headers, input);
   if (input.caller && format_rules::has_spare_room_for_keys(format) &&
       stamp_of(input.key) == kNoStamp) {
     // One for the process, since a client's connections go to all its threads.

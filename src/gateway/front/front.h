@@ -6,6 +6,7 @@
 #include <string>
 #include <variant>
 
+#include "common/model/caller_namer.h"
 #include "common/spec/spec.h"
 #include "gateway/requests/answer.h"
 #include "platform/http/server.h"
@@ -79,8 +80,7 @@ class Front {
   bool is_secure_;  // Its clients speak TLS.
   // Scratch space, to spare each request some allocations.
   Bytes key_;
-  Bytes caller_;
-  Bytes print_;
+  CallerNamer namer_;
   Bytes target_;
   Bytes headers_;
   Bytes forwarded_;

@@ -321,11 +321,17 @@ class GatewayRole final : public node::NodeRole {
     const auto find = [this](GuestId guest) -> std::optional<Relay::Owner> {
       const cluster::GatewayAgent::Route route = agent_->find(guest);
       if (!route.spec) return std::nullopt;
+      const std::optional<Upgrade>& upgrade = route.spec->upgrade;
+      const bool awaits_token =
+          upgrade && upgrade->to.caller_token_hash != route.spec->caller_token_hash;
       return Relay::Owner{route.epoch,  route.local,   route.owner_relay,
-                          route.format, route.version, route.spec->bandwidth_mib};
+                          route.format, route.version, route.spec->bandwidth_mib,
+                          awaits_token};
     };
     const auto accepts = [this](GuestId guest, uint64_t token) {
-      return accepts_token(*agent_->find(guest).spec, token);
+      const GuestSpec& spec = *agent_->find(guest).spec;
+      return accepts_token(spec, token) ||
+             std::ranges::count(present_and_coming_token_hashes(spec), token, mark_of_token) > 0;
     };
     const auto set_watchful = [this](bool is_watchful) {
       vigil_.reset();
@@ -384,7 +390,8 @@ class GatewayRole final : public node::NodeRole {
   }
 
   GatewayOptions gateway_options() {
-    GatewayOptions options{.log_key = log_key_.value_or("")};
+    GatewayOptions options{.log_key = log_key_.value_or(""),
+                           .entropy_key = node_.loop().random_bytes(32)};
     options.have_clients_been_read = [this](RealTime tick) {
       return clients_->have_been_read(tick);
     };

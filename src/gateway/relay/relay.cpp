@@ -77,7 +77,9 @@ void Relay::take(const PassedRequest& request, AcceptedToken token, Respond resp
   // And on a sibling's call, whose reply must wait for the archive.
   const bool needs_mark = token.mark == kSiblingToken || (is_mark_of_a_token(token.mark) &&
                                                           CheckedKey::lacks_token(request.input));
-  if (known && known->version < token.version && !needs_mark) token.mark = kNewerToken;
+  if (known && known->version < token.version && !needs_mark &&
+      !handler_.accepts(request.guest, token.mark))
+    token.mark = kNewerToken;
   Errand errand{.guest = request.guest,
                 .await = request.await,
                 .arrival = {.connection = request.connection,
@@ -100,7 +102,9 @@ bool Relay::dispatch(Errand& errand, const ClientInput& input) {
     return true;
   }
   const uint64_t token = errand.arrival.token;
-  if (token != kNewerToken && !handler_.accepts(errand.guest, token)) {
+  // A request that no gateway has checked still has its token, for the frontend to check.
+  const bool is_checked_later = token == kNoToken && owner->is_local;
+  if (token != kNewerToken && !is_checked_later && !handler_.accepts(errand.guest, token)) {
     errand.respond({.verdict = Verdict::kUnavailable, .reason = kTokenHasChanged});
     return true;
   }
@@ -125,7 +129,8 @@ bool Relay::dispatch(Errand& errand, const ClientInput& input) {
                 .due = errand.arrival.time,
                 .await = errand.await,
                 .input = input},
-               {token, owner->version}, owner->bandwidth_mib, std::move(errand.respond));
+               {token, owner->awaits_token ? 0 : owner->version}, owner->bandwidth_mib,
+               std::move(errand.respond));
   return true;
 }
 

@@ -27,6 +27,8 @@ class Relay {
     Format format = kOldestFormat;  // These two are its assignment's.
     uint64_t version = 0;
     uint32_t bandwidth_mib = GuestSpec::kUsualBandwidthMib;
+    bool awaits_token =
+        false;  // An upgrade brings another, so only the owner can tell which counts.
   };
   struct Handler {
     std::function<std::optional<Owner>(GuestId)> find;

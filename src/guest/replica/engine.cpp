@@ -55,7 +55,7 @@ Engine::Engine(const GuestSpec& spec, Executables& executables, Memories& memori
       waiting_results_(std::move(core.waiting_results.value)),
       keys_(supervisor_.spec(), format_, memories, std::move(core.keys),
             std::move(core.checked_tokens)),
-      random_(spec.seed, core.draws.value.value_or(0)),
+      random_(spec.seed, core.draws.value.value_or(0), core.entropy.value),
       plain_(std::move(core.plain)),
       emitter_(supervisor_, hasher_, plain_),
       fill_({format_, supervisor_, keys_.table(), memories, emitter_}, std::move(core.fill.value)),
@@ -94,7 +94,12 @@ Bytes Engine::save(bool with_inputs) const {
                             with_inputs ? kept().state() : kept().state_without_requests(),
                             with_inputs ? parked_ : decltype(parked_){},
                             {with_inputs ? joiner_ : InputJoiner{}},
-                            {with_inputs ? waiting_results_ : WaitingResults{}}});
+                            {with_inputs ? waiting_results_ : WaitingResults{}},
+                            {random_.entropy()}});
+}
+
+void Engine::reseed(const Digest& entropy) {
+  if (format_rules::reseeds(format_)) random_.reseed(entropy);
 }
 
 void Engine::raise_format(Format format) {

@@ -48,6 +48,7 @@ class Engine final : private Supervisor::Effects {
   // The same, but the wait for an upgrade, which has its own limits, does not count.
   std::optional<VirtualTime> oldest_neglected() const;
   void set_clocks(const ClockSetting& clocks, VirtualTime at);
+  void reseed(const Digest& entropy);
   void raise_format(Format format);
   std::vector<Output> open_outputs() const;
   // `fits` says whether its limits are allowed.

@@ -97,9 +97,10 @@ struct EngineState {
   std::vector<Inbox::Batch> parked;
   Since<Format::kFourth, InputJoiner> joiner;
   Since<Format::kFifth, WaitingResults> waiting_results;
+  Since<Format::kFifth, Bytes> entropy;  // The RandomStream's.
 
   TERCET_FIELDS(format, supervisor, inbox, requests, keys, streams, draws, plain, fill,
-                checked_tokens, withheld, kept, parked, joiner, waiting_results)
+                checked_tokens, withheld, kept, parked, joiner, waiting_results, entropy)
 };
 
 }  // namespace tercet::replica

@@ -310,6 +310,10 @@ void Replica::raise_format(Format format) {
   change_idly([&] { parts_->engine->raise_format(format); });
 }
 
+void Replica::reseed(const Digest& entropy) {
+  change_idly([&] { parts_->engine->reseed(entropy); });
+}
+
 void Replica::set_clocks(const ClockSetting& clocks, VirtualTime at) {
   change_idly([&] { parts_->engine->set_clocks(clocks, at); });
 }

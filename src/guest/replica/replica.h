@@ -82,6 +82,8 @@ class Replica {
   // Corrects its calendar and the age of its keys. Only at a reached horizon.
   void set_clocks(const ClockSetting& clocks, VirtualTime at = {});
   ClockSetting clocks() const;
+  // It does nothing to a state whose format has no room for that.
+  void reseed(const Digest& entropy);
   // For its state, from now on. An earlier one than it has changes nothing.
   void raise_format(Format format);
 

@@ -102,6 +102,12 @@ bool Executor::take(const protocol::HoldOutputs& hold, Slice& slice) {
   return true;
 }
 
+bool Executor::take(const protocol::Reseed& order, Slice& slice) {
+  if (!run_to(order.time, slice)) return false;
+  replica_->reseed(order.entropy);
+  return true;
+}
+
 bool Executor::take(const protocol::SetClocks& order, Slice& slice) {
   if (!run_to(order.time, slice)) return false;
   replica_->set_clocks(order.setting, order.time);

@@ -61,6 +61,7 @@ class Executor {
   bool take(const protocol::Skip& skip, Slice& slice);
   bool take(const protocol::HoldOutputs& hold, Slice& slice);
   bool take(const protocol::SetClocks& order, Slice& slice);
+  bool take(const protocol::Reseed& order, Slice& slice);
   bool take(const protocol::Mark& mark, Slice& slice);
   bool take(const protocol::BeginUpgrade& upgrade, Slice& slice);
   bool take(protocol::Delivery& delivery, Slice& slice);

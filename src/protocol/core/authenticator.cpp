@@ -109,6 +109,7 @@ bool is_damaged(const Entry& entry) {
   if (!format_rules::marks_held_spans(entry.format) &&
       (!entry.held.value.empty() || entry.is_archived()))
     return true;
+  if (!format_rules::reseeds(entry.format) && entry.entropy.value) return true;
   return entry.checksum != checksum_of(entry);
 }
 

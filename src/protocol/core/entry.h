@@ -64,6 +64,8 @@ struct Entry {
   // In order, and within the time that this entry adds to the horizon. Usually empty.
   Since<Format::kFourth, std::vector<HeldSpan>> held;
   Since<Format::kFourth, ArchiveStage> archive;
+  // From the anchor on, the guest's random bytes depend on this too. See Reseeder.
+  Since<Format::kFifth, std::optional<Digest>> entropy;
   std::optional<Checkpoint> agreed;    // Two replicas gave an earlier checkpoint this hash.
   std::optional<ClockSetting> clocks;  // It holds from the anchor on.
   LadderState ladder;
@@ -83,7 +85,7 @@ struct Entry {
 
   TERCET_FIELDS(format, index, epoch, anchor, inputs, decisions, skips, withholds, checkpoint,
                 compares_only, agreed, clocks, ladder, upgrade, parked, recalls, held, archive,
-                previous, mac, checksum)
+                entropy, previous, mac, checksum)
 };
 
 }  // namespace tercet::protocol

@@ -23,6 +23,7 @@ bool ApplyCursor::play(const Entry& entry, ApplyPlan& plan) {
                                   entry.anchor + (entry.withholds ? tick_ : 0ns)});
     }
     if (entry.clocks) plan.actions.push_back(SetClocks{entry.anchor, *entry.clocks});
+    if (entry.entropy.value) plan.actions.push_back(Reseed{entry.anchor, *entry.entropy.value});
     if (entry.checkpoint)
       plan.actions.push_back(Mark{entry.id(), entry.anchor, entry.compares_only, entry.format});
   }

@@ -27,6 +27,12 @@ struct SetClocks {
   ClockSetting setting;
 };
 
+// Run to `time`, then mix this into the random stream.
+struct Reseed {
+  VirtualTime time;
+  Digest entropy;
+};
+
 // Run to `time`, then begin a checkpoint.
 struct Mark {
   trace::EntryId entry;
@@ -57,7 +63,8 @@ struct Park {
   trace::EntryId parked_in;
 };
 
-using Action = std::variant<Skip, SetClocks, Mark, BeginUpgrade, Delivery, Park, HoldOutputs>;
+using Action =
+    std::variant<Skip, SetClocks, Mark, BeginUpgrade, Delivery, Park, HoldOutputs, Reseed>;
 
 // Take the actions in order, then run to the horizon.
 struct ApplyPlan {

@@ -74,6 +74,7 @@ ProgressTracker::Change Sequencer::apply(const Assignment& assignment) {
   const ProgressTracker::Change change = tracker_.apply(assignment);
   health_.on_reassigned(assignment, change);
   swap_.on_reassigned(assignment);
+  if (change.left.any()) reseeder_.on_member_left();
   return change;
 }
 
@@ -427,6 +428,8 @@ Entry Sequencer::next_entry(VirtualTime anchor) const {
 const Entry& Sequencer::append(Entry entry, Sealing sealing) {
   std::vector<HeldSpan> held = held_spans().take(entry.anchor + timing_.tick);
   if (format_rules::marks_held_spans(entry.format)) entry.held = {std::move(held)};
+  if (format_rules::reseeds(entry.format) && reseeder_.take_turn(entry.anchor))
+    entry.entropy = {effects_.draw_entropy()};
   if (entry.agreed) authenticator_.sign(*entry.agreed);
   authenticator_.sign(entry, log_.empty() ? Digest{} : log_[log_.last()].mac);
   decider_.note(entry);

@@ -18,6 +18,7 @@
 #include "protocol/sequencer/follower_supervisor.h"
 #include "protocol/sequencer/guest_reporter.h"
 #include "protocol/sequencer/release_policy.h"
+#include "protocol/sequencer/reseeder.h"
 #include "protocol/sequencer/timekeeper.h"
 #include "protocol/sequencer/undelivered_batches.h"
 #include "protocol/sequencer/upgrade_tracker.h"
@@ -36,6 +37,7 @@ class Sequencer {
     // The inputs of each entry in the log that this epoch adopts, before any output is voted.
     virtual void on_adopted(ByteView inputs) = 0;
     virtual CalendarVote calendar_vote(const Assignment& assignment) const = 0;
+    virtual Digest draw_entropy() = 0;
 
    protected:
     ~Effects() = default;
@@ -233,6 +235,7 @@ class Sequencer {
 
   EpochClock clock_;
   Timekeeper timekeeper_;
+  Reseeder reseeder_;
   ActivityForecast forecast_;
   const std::unique_ptr<ReleasePolicy> release_;
   // A guest that is restored takes no input until its state is on two disks, as any input would be.

@@ -37,6 +37,7 @@ class ScriptedGateway final : protocol::Sequencer::Effects, trace::Sink {
   void on_voted(Output output) override;
   void on_adopted(ByteView) override {}
   protocol::CalendarVote calendar_vote(const Assignment&) const override { return {}; }
+  Digest draw_entropy() override { return {}; }
   void record(GuestId, const trace::Event& event) override;
 
   void seal(RealTime now);

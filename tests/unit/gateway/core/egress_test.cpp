@@ -64,6 +64,7 @@ class EgressTest : public testing::Test, private protocol::Sequencer::Effects {
   void on_voted(Output) override {}
   void on_adopted(ByteView) override {}
   protocol::CalendarVote calendar_vote(const Assignment&) const override { return {}; }
+  Digest draw_entropy() override { return {}; }
 };
 
 TEST_F(EgressTest, ReleasesAStepTogetherInTheOrderOfMakingAtItsDeadline) {

@@ -20,25 +20,32 @@ class AnUpgradeWithAToken : public Stage {
     ASSERT_EQ(report().upgrade.failure, "");
   }
 
-  std::optional<Verdict> verdict_for(uint64_t mark) {
+  uint16_t status_for(uint64_t mark, ByteView headers = "") {
+    uint16_t status = 0;
     Heard& heard = answers.emplace_back();
-    gateway->submit(spec.id, {"", {"GET", "/"}}, Await::kReply,
-                    [&heard](const Answer& answer) { heard.verdict = answer.verdict; },
+    gateway->submit(spec.id, {"", {"GET", "/", headers}}, Await::kReply,
+                    [&](const Answer& answer) {
+                      status = status_of(answer);
+                      heard.verdict = answer.verdict;
+                    },
                     {.token = mark});
-    is_answered(heard, 5s);
-    return heard.verdict;
+    TERCET_CHECK(is_answered(heard, 5s));
+    return status;
   }
 
   const std::string hash = to_hex(sha256("new"));
 };
 
 TEST_F(AnUpgradeWithAToken, LetsNoOtherCallerInOnceItHasTakenOver) {
-  EXPECT_EQ(verdict_for(kNoToken), Verdict::kReplied);
+  EXPECT_EQ(status_for(kNoToken), 200);
   ASSERT_NO_FATAL_FAILURE(upgrade());
-  EXPECT_EQ(verdict_for(kNoToken), Verdict::kUnavailable);
-  EXPECT_EQ(verdict_for(mark_of_token("a former one")), Verdict::kUnavailable);
-  EXPECT_EQ(verdict_for(mark_of_token(hash)), Verdict::kReplied);
-  EXPECT_EQ(verdict_for(kSiblingToken), Verdict::kReplied);
+  EXPECT_EQ(status_for(kNoToken), 401);
+  EXPECT_EQ(status_for(mark_of_token("a former one")), 401);
+  EXPECT_EQ(status_for(mark_of_token(hash)), 200);
+  EXPECT_EQ(status_for(kNoToken, "Authorization: Bearer old\r\n"), 401);
+  EXPECT_EQ(status_for(kNoToken, "Authorization: Basic new\r\n"), 401);
+  EXPECT_EQ(status_for(kNoToken, "Accept: */*\r\nauthorization: bearer new\r\n"), 200);
+  EXPECT_EQ(status_for(kSiblingToken), 200);
 }
 
 }  // namespace

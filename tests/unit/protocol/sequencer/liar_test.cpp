@@ -18,6 +18,7 @@ class Gateway final : public Sequencer::Effects {
   void on_voted(Output) override {}
   void on_adopted(ByteView) override { ++adopted; }
   CalendarVote calendar_vote(const Assignment&) const override { return {}; }
+  Digest draw_entropy() override { return {}; }
 
   RecordingTransport links;
   Index last_sent = 0;
