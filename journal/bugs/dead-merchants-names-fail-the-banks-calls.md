@@ -8,8 +8,8 @@ Found by: a model's outside check of clients and connectors.
 
 **Cause.** A tenant's look-ups share four places, and nothing was remembered.
 
-**Mend.** In part: while the places are taken, a name gets its answer of the last ten minutes again, and is next to be asked anew. A name that is new still waits, since `getaddrinfo` cannot be cancelled.
+**Mend.** In part: while the places are taken, a name gets its answer of the last ten minutes again, and is next to be asked anew. A tenant has 96 places, and all have 480. Beyond those a name that is new still waits, since `getaddrinfo` cannot be cancelled.
 
-**Test.** `ANameThatHasAnsweredDoesNotWaitBehindSilentOnes`
+**Test.** `ANameThatHasAnsweredDoesNotWaitBehindSilentOnes`, `ThatAreNewDoNotWaitBehindDozensOfSilentOnes`
 
-**Cost.** In such a jam a call may go to an address of ten minutes ago.
+**Cost.** In such a jam a call may go to an address of ten minutes ago. Each place in use is a sleeping thread.

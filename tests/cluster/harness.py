@@ -121,6 +121,7 @@ class Outside(http.server.ThreadingHTTPServer):
     empty 200, but those that `is_held` only once `answering` is set."""
 
     request_queue_size = 1024
+    serving = set()
 
     class Handler(http.server.BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
@@ -144,10 +145,12 @@ class Outside(http.server.ThreadingHTTPServer):
         self.answering = threading.Event()
 
     def __enter__(self):
+        self.serving.add(self)
         threading.Thread(target=self.serve_forever, daemon=True).start()
         return self
 
     def __exit__(self, *_):
+        self.serving.discard(self)
         self.answering.set()
         self.shutdown()
         self.server_close()
@@ -362,6 +365,8 @@ class ClusterTest(unittest.TestCase):
 
     @classmethod
     def close(cls, cluster):
+        for outside in Outside.serving:  # Or the last gateway would stay a minute for them.
+            outside.answering.set()
         cluster.close(keep=not (cls.result and cls.result.wasSuccessful()))
 
     def run(self, result=None):

@@ -4,7 +4,7 @@ import concurrent.futures
 import signal
 import time
 
-from harness import Outside, request, wait_until
+from harness import Outside, fresh_key, request, wait_until
 from inventories import Fleet
 from marks import quiet
 from shops import ShopTest
@@ -139,6 +139,45 @@ class PlannedSteps(ShopTest):
             time.sleep(1)
 
         self.bill_during(move_twice, "g1")
+
+    def bill_while_no_gateway_could_follow(self, *absent):
+        def restart():
+            self.cluster.kill(*absent)
+            self.cluster.send(signal.SIGTERM, "g1")
+            time.sleep(9)  # The bank is that slow.
+            self.bank.answering.set()
+            self.cluster.await_exit("g1")
+            self.cluster.up()
+
+        self.bill_during(restart, "g1")
+
+    def test_the_last_gateway_stays_for_a_slow_call(self):
+        self.start(hosts=3, gateways=1)
+        self.bill_while_no_gateway_could_follow()
+
+    def test_a_gateway_stays_for_a_slow_call_if_the_other_is_down(self):
+        self.start(hosts=3, gateways=2)
+        self.bill_while_no_gateway_could_follow("g2")
+
+    def test_a_gateway_stays_for_a_slow_call_if_no_controller_is_up(self):
+        self.start(hosts=3, gateways=2)
+        self.bill_while_no_gateway_could_follow("c1")
+
+    def test_a_client_whose_202_awaits_the_archive_is_answered_after_a_move(self):
+        cluster = self.start(hosts=3, gateways=2, archivers=1)
+        url = self.open_shop("shop", "--gateway=g1", "--archive=all", "--reply-timeout=120s")
+        self.assertEqual(self.charge(1).status, 200)
+        batches = 'tercet_guest_batches_total{guest="shop"}'
+        before = cluster.metrics("g1")[batches]
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            cluster.send(signal.SIGSTOP, "a1")
+            try:
+                order = pool.submit(request, "GET", url + "/approved", None, fresh_key() | {"Prefer": "respond-async"})
+                wait_until("it is sealed", lambda: cluster.metrics("g1")[batches] > before)
+                cluster.run("move", "shop", "g2")
+            finally:
+                cluster.send(signal.SIGCONT, "a1")
+        self.assertEqual(order.result().status, 200)
 
     def test_a_machine_lets_its_gateway_await_a_slow_call(self):
         self.cluster = fleet = Fleet(3)

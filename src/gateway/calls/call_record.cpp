@@ -82,6 +82,14 @@ void FormerEpochs::keep(GuestId guest, std::shared_ptr<CallRecord> record, RealT
 void FormerEpochs::prune(RealTime now) {
   if (empty() || now - pruned_at_ < 1s) return;
   pruned_at_ = now;
+  std::erase_if(by_age_, [&](const auto& each) {
+    const auto& [ended, record] = each;
+    if (now - ended <= kLifetime ||
+        (now - ended <= kLifetimeOfSoleWitness && record->second->is_sole_witness()))
+      return false;
+    records_.erase(record);
+    return true;
+  });
   size_t bytes = 0;
   for (const auto& [guest, record] : records_) bytes += record->bytes();
   // Those are needed again only if their guest moves on before it has saved them.
@@ -91,8 +99,7 @@ void FormerEpochs::prune(RealTime now) {
     record->second->forget_handed_over();
     bytes += record->second->bytes();
   }
-  while (!empty() && (bytes > kMaxBytes || by_age_.size() > kMaxRecords ||
-                      now - by_age_.front().first > kLifetime)) {
+  while (bytes > kMaxBytes || by_age_.size() > kMaxRecords) {
     // One guest's downloads must not push another's approvals out.
     const auto victim = bytes <= kMaxBytes
                             ? by_age_.begin()

@@ -26,6 +26,11 @@ class CallRecord {
   bool awaits_a_successor() const { return !unsaved_.empty() && !was_asked_; }
   // It has, or will have, a result that no log has and that no later epoch has been given.
   bool is_sole_witness() const;
+  // Of the calls that were sent, and whose results are not saved. Zero if there is none.
+  uint64_t last_unsaved() const { return unsaved_.empty() ? 0 : unsaved_.rbegin()->first; }
+  bool has_saved_up_to(uint64_t number) const {
+    return unsaved_.empty() || unsaved_.begin()->first > number;
+  }
   ResponseRoom& room() { return room_; }
   // Of the results that it keeps.
   size_t bytes() const;
@@ -74,6 +79,8 @@ class FormerEpochs {
   // Beyond these, the oldest are dropped, or for bytes the largest. Their calls then end as if this
   // gateway had died.
   static constexpr Duration kLifetime = 5min;
+  // The next gateway asks only once its guest and that guest's archive are back.
+  static constexpr Duration kLifetimeOfSoleWitness = 24h;
   static constexpr size_t kMaxBytes = 128 << 20;
   static constexpr size_t kMaxRecords = 1 << 14;
 

@@ -578,7 +578,7 @@ void GuestFrontend::on_voted(Output output) {
     case OutputKind::kReply:
       notice_halt();
       if (is_of_an_earlier_epoch(output.id) ? !claims_.on_voted(output)
-                                            : !pending_.note_reply(output.id))
+                                            : !pending_.note_reply(output))
         return;
       break;
     case OutputKind::kCall:

@@ -40,8 +40,11 @@ constexpr Duration kLastReplies = 2s;
 // its guests ask ten times a second while a call is under way.
 constexpr Duration kLastInquiries = 2s;
 constexpr Duration kSlowTakeover = 8s;  // Until the first question about a call that it has sent.
-// The last gateway has nobody to hand calls to, so it waits this long for them to end.
+// The last gateway has nobody to hand calls to, so it waits this long for them to end. After that
+// it waits only for those that it has sent by then: a guest's timers may never stop calling.
 constexpr Duration kLastCalls = 5s;
+// A guest that has not moved by then has no controller, or no other gateway that is up.
+constexpr Duration kNoSuccessor = 3s;
 constexpr Duration kLongestHop = 500ms;
 constexpr uint32_t kMaxThreads = 64;
 // The most clients that a server takes, and the calls, links and files beside them.
@@ -194,18 +197,8 @@ class GatewayRole final : public node::NodeRole {
 
   void leave(Task done) override {
     routes_.is_leaving = true;
-    if (!agent_->knows_other_gateways()) gateway_.refuse_requests_that_may_call();
-    const auto may_go = [this] {
-      return agent_->knows_other_gateways() || !gateway_.has_calls_ahead();
-    };
-    wait_for(may_go, node_.loop().now() + kLastCalls, [this, done] {
-      agent_->leave([this, done] {
-        asked_of_calls_at_ = last_replies_from_ = node_.loop().now();
-        relay_->drain([this] { has_relay_drained_ = true; });
-        clients_->drain([this] { have_clients_drained_ = true; });
-        give_last_answers(done);
-      });
-    });
+    await_calls([this] { return agent_->knows_other_gateways(); },
+                [this, done] { hand_guests_over(done); });
   }
 
   void count(api::NodeCounters& into) const override {
@@ -266,8 +259,36 @@ class GatewayRole final : public node::NodeRole {
   }
 
  private:
+  // Until their results are in their guests' logs.
+  void await_calls(const std::function<bool()>& is_needless, const Task& then) {
+    if (is_needless()) return then();
+    gateway_.refuse_requests_that_may_call();
+    const auto is_idle = [=, this] { return is_needless() || !gateway_.has_calls_ahead(); };
+    wait_for(is_idle, node_.loop().now() + kLastCalls, [=, this] {
+      wait_for(
+          [=, are_saved = gateway_.watch_sent_calls()] { return is_needless() || are_saved(); },
+          node_.loop().now() + front::OutboundCaller::kLongestTimeout, then);
+    });
+  }
+
+  void hand_guests_over(const Task& done) {
+    agent_->leave([this, done] {
+      relay_->drain([this] { has_relay_drained_ = true; });
+      clients_->drain([this] { have_clients_drained_ = true; });
+      const auto is_rid_of_calls = [this] {
+        return !agent_->knows_other_gateways() ||
+               (!gateway_.has_calls_ahead() && gateway_.watch_sent_calls()());
+      };
+      wait_for(is_rid_of_calls, node_.loop().now() + kNoSuccessor, [=, this] {
+        if (!is_rid_of_calls()) gateway_.resume_guests_with_calls();
+        await_calls(is_rid_of_calls, [this, done] { give_last_answers(done); });
+      });
+    });
+  }
+
   // It stays for the requests that it has passed on or claimed, and for questions about its calls.
   void give_last_answers(const Task& done) {
+    asked_of_calls_at_ = last_replies_from_ = node_.loop().now();
     const auto is_over = [this] {
       const RealTime now = node_.loop().now();
       const bool is_last = !agent_->knows_other_gateways();

@@ -5,6 +5,7 @@
 
 #include "common/base/codec.h"
 #include "common/exchange/batch_places.h"
+#include "common/exchange/problems.h"
 #include "common/model/token_mark.h"
 
 namespace tercet::gateway {
@@ -16,6 +17,12 @@ constexpr size_t kMaxBatchClients = kMaxBatchInputs / 2;
 constexpr size_t kMaxBatchDismissals = kMaxBatchInputs / 4;
 constexpr size_t kMaxReserve = 64 << 10;
 constexpr size_t kMaxUnsealedLargeBytes = 3 * kMaxLargeMessage;
+
+// After a 409, a 202 is true: the first request with that key is saved.
+bool would_belie_a_202(const Output& output) {
+  const std::optional<Reply> reply = decode<Reply>(output.payload.view());
+  return reply && reply->response.status != 409 && problem::is_tercets_refusal(reply->response);
+}
 
 }  // namespace
 
@@ -313,16 +320,21 @@ InputId PendingRequests::first_awaited() const {
   return input_id(sealed_.empty() ? last_sealed_ + 1 : sealed_.front().id.index, 0);
 }
 
-bool PendingRequests::note_reply(InputId input) {
-  Client& client = find(batch_of(input))->clients[place_of(input)];
+bool PendingRequests::note_reply(const Output& reply) {
+  Client& client = find(batch_of(reply.id))->clients[place_of(reply.id)];
   client.has_reply = true;
-  return client.await == Await::kReply;
+  return client.await == Await::kReply || would_belie_a_202(reply);
 }
 
 std::optional<PendingRequests::Waiter> PendingRequests::take(InputId input) {
   Batch* batch = find(batch_of(input));
   if (!batch) return std::nullopt;
   Client& client = batch->clients[place_of(input)];
+  if (!client.respond) return std::nullopt;
+  if (std::exchange(client.await, Await::kReply) == Await::kSaved) [[unlikely]] {
+    batch->acknowledges = std::ranges::count(batch->clients, Await::kSaved, &Client::await) > 0;
+    if (!batch->acknowledges) std::erase(unacknowledged_, batch->id.index);
+  }
   Waiter asker{std::exchange(client.respond, nullptr), client.arrived, 1u + client.joined};
   --batch->waiting;
   drop_answered();
@@ -405,8 +417,7 @@ std::vector<ClaimedReplies::Claimant> PendingRequests::take_claimants(Index save
   for (Batch& batch : sealed_) {
     for (size_t place = 0; place < batch.clients.size() && batch.id.index <= saved; ++place) {
       Client& client = batch.clients[place];
-      if (!client.respond || client.await != Await::kReply || client.token == kSiblingToken)
-        continue;
+      if (!client.respond || client.token == kSiblingToken) continue;
       taken.push_back({input_id(batch.id.index, place), batch.since + timeout,
                        std::exchange(client.respond, nullptr)});
       --batch.waiting;

@@ -73,8 +73,9 @@ class PendingRequests {
   bool awaits_reply(InputId input) const;
   bool is_from_sibling(InputId input) const;
   InputId first_awaited() const;
-  // The reply has been voted. False if its client is only to hear that the input is saved.
-  bool note_reply(InputId input);
+  // The reply has been voted. False if its client is only to hear that the input is saved. If its
+  // key is refused, such a client gets that or its 202, whichever is released first.
+  bool note_reply(const Output& reply);
   // When the reply leaves. Empty if the client has been told meanwhile that there is none in time.
   std::optional<Waiter> take(InputId input);
 
@@ -101,7 +102,7 @@ class PendingRequests {
 
   // When the client that has waited longest was sealed.
   std::optional<RealTime> oldest_sealed() const;
-  // Removes the clients that await a reply to a saved input, but for siblings, which ask again.
+  // Removes the clients whose input is saved, but for siblings, which ask again.
   // Each has `timeout` from its sealing. Followed by abandon_sealed().
   std::vector<ClaimedReplies::Claimant> take_claimants(Index saved, Duration timeout);
   // Their outcome is unknown: a recovery may yet deliver them.

@@ -54,7 +54,7 @@ struct EventLoop::Parts {
       : log(mailbox, {.name = "log"}),
         guest(mailbox, {"guest", guest_threads(options), /*niceness=*/2, kGuestPatience}),
         bulk(mailbox, {.name = "bulk", .threads = options.bulk_threads, .niceness = 5}),
-        names(mailbox, {.name = "resolver", .threads = 16}),
+        names(mailbox, {.name = "resolver", .threads = Resolver::kThreads}),
         handshakes(mailbox, {.name = "handshake", .threads = 2}),
         welcomes(mailbox, {.name = "welcome", .threads = 2, .niceness = 10}) {}
 

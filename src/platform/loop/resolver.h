@@ -33,6 +33,9 @@ class Resolver {
  public:
   using Done = std::function<void(const Endpoints&)>;
 
+  // They start only when needed, and then mostly sleep.
+  static constexpr unsigned kThreads = 512;
+
   explicit Resolver(WorkerPool& pool) : pool_(pool) {}
 
   void resolve(const HostPort& where, Done done);

@@ -17,12 +17,12 @@ namespace tercet::net {
 bool is_public(const Endpoint& endpoint);
 
 // Resolves names that tenants choose, and gives only their public addresses. A look-up takes one of
-// the process's few threads for as long as a name server likes, so tenants take turns at some.
+// the process's threads for as long as a name server likes, so tenants take turns at some.
 // A name that has lately had an answer does not wait for its turn: it gets that answer again.
 class PublicResolver {
  public:
-  static constexpr size_t kMostAtOnce = 12;
-  static constexpr size_t kMostOfATenant = 4;
+  static constexpr size_t kMostAtOnce = Resolver::kThreads - 32;  // The rest are for other names.
+  static constexpr size_t kMostOfATenant = 96;
 
   explicit PublicResolver(Resolve look_up) : look_up_(std::move(look_up)) {}
 

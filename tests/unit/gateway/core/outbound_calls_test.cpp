@@ -186,6 +186,21 @@ TEST_F(OutboundCallsTest, AResultThatTheNextGatewayHasTakenLeavesItsRoom) {
   EXPECT_EQ(read.size(), 40u);
 }
 
+TEST(AFormerEpoch, KeepsAnApprovalUntilItsSuccessorHasAsked) {
+  FormerEpochs formers;
+  const auto record = std::make_shared<CallRecord>(Epoch{1});
+  record->on_sending({{1}, 1});
+  record->on_result(1, SharedBytes(encode(Input(CallResult{1, {200}}))));
+  record->end({});
+  formers.keep({1}, record, RealTime(10s));
+  formers.prune(RealTime(3h));
+  CallNews news;
+  formers.add_news({{1}, 1}, news);
+  EXPECT_TRUE(news.result);
+  formers.prune(RealTime(4h));
+  EXPECT_TRUE(formers.empty());
+}
+
 TEST(FormerEpochsOfTwoGuests, KeepOnesApprovalBesideTheOthersDownloads) {
   FormerEpochs formers;
   const auto keep = [&](GuestId guest, uint64_t calls, size_t size, Duration at) {

@@ -91,12 +91,18 @@ TEST_F(PublicNames, LeadOnlyToPublicAddressesEachTimeThatTheyAreResolved) {
 TEST_F(PublicNames, OfTenantsWithDeadNameServersLeaveAnotherItsTurn) {
   for (int name = 0; name < 100; ++name) ask("ann", fmt::format("ann{}.test", name));
   EXPECT_EQ(asked.size(), PublicResolver::kMostOfATenant);
-  for (int name = 0; name < 100; ++name)
+  for (int name = 0; name < 1000; ++name)
     ask(std::to_string(name % 5), fmt::format("other{}.test", name));
   EXPECT_EQ(asked.size(), PublicResolver::kMostAtOnce);
   ask("bob", "bob.test");
   answer("ann0.test", fail("timed out"));
   EXPECT_TRUE(asked.contains("bob.test"));
+}
+
+TEST_F(PublicNames, ThatAreNewDoNotWaitBehindDozensOfSilentOnes) {
+  for (int name = 0; name < 80; ++name) ask("ann", fmt::format("merchant{}.test", name));
+  ask("ann", "bank.test");
+  EXPECT_TRUE(asked.contains("bank.test"));
 }
 
 TEST(OriginPattern, CoversOnlyWhatItsStarsStandFor) {
@@ -127,7 +133,7 @@ TEST(PublicResolver, ANameThatHasAnsweredDoesNotWaitBehindSilentOnes) {
   size_t answers = 0;
   const auto count = [&](const Endpoints& found) { answers += found.has_value(); };
   resolver.resolve("ann", {"bank.test", 80}, count);
-  for (int each = 0; each < 12; ++each)
+  for (size_t each = 0; each < 3 * PublicResolver::kMostOfATenant; ++each)
     resolver.resolve("ann", {fmt::format("{}.test", each), 80}, count);
   resolver.resolve("ann", {"bank.test", 80}, count);
   EXPECT_EQ(answers, 2u);
