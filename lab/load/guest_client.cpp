@@ -56,6 +56,7 @@ GuestClient::GuestClient(net::EventLoop& loop, ByteView guest_url, Gateways& gat
       origin_(net::split_url(guest_url).origin),
       prefix_(net::split_url(guest_url).target),
       agenda_(loop),
+      budget_(loop),
       client_(loop, paced(patient(options_.http))),
       one_shot_client_(loop, unpipelined(patient(options_.http))) {}
 
@@ -74,6 +75,11 @@ void GuestClient::try_once(std::shared_ptr<Errand> errand) {
   const Message& message = *errand->message;
   ++errand->tries;
   errand->route = route_;
+  errand->answers = answers_;
+  // If every reply takes longer than the timeout, as on a high rung, no more tries would get one.
+  const Duration left = errand->deadline - loop_.now();
+  const Duration timeout =
+      std::max(options_.try_timeout, std::min((options_.patience - left) / 4, left));
   url_.assign(origin_).append(prefix_).append(message.path);
   auto done = [this, errand = std::move(errand)](const Result<Response>& response) {
     on_response(errand, response);
@@ -84,8 +90,8 @@ void GuestClient::try_once(std::shared_ptr<Errand> errand) {
   const Request request{message.method, url_,
                         headers.empty() ? message.headers : headers.insert(0, message.headers),
                         message.body};
-  if (is_one_shot) return one_shot_client_.send(request, options_.try_timeout, std::move(done));
-  client_.send(request, options_.try_timeout, std::move(done));
+  if (is_one_shot) return one_shot_client_.send(request, timeout, std::move(done));
+  client_.send(request, timeout, std::move(done));
 }
 
 void GuestClient::on_response(std::shared_ptr<Errand> errand, const Result<Response>& response) {
@@ -95,7 +101,8 @@ void GuestClient::on_response(std::shared_ptr<Errand> errand, const Result<Respo
   const int status = response && is_in_time ? response->status : 0;
   if (status == 0 || status == 504) {
     errand->maybe_saved = true;
-    if (status == 0) reroute(*errand, gateways_.next_after(origin_));
+    // A gateway that answers others is only slow, and a detour would add to its work.
+    if (status == 0 && errand->answers == answers_) reroute(*errand, gateways_.next_after(origin_));
   } else if (status == 307) {
     // From the gateways of older releases, which benchmarks compare with.
     const ByteView location = http::find_header(response->headers, "Location").value_or("");
@@ -108,6 +115,8 @@ void GuestClient::on_response(std::shared_ptr<Errand> errand, const Result<Respo
     // This client was starved or paused in mid-request, and the guest has seen none of it.
     ++stalled_tries_;
   } else if (status != 429 && status != 503) {
+    if (errand->route == route_) ++answers_;
+    budget_.note_answer();
     if (options_.goes_direct) {
       reroute(*errand, http::find_header(response->headers, "Tercet-Gateway").value_or(""));
     }
@@ -118,8 +127,8 @@ void GuestClient::on_response(std::shared_ptr<Errand> errand, const Result<Respo
     // A gateway that is cut off does not know it is deposed.
     reroute(*errand, gateways_.next_after(origin_));
   }
-  const bool at_once = status == 307 && errand->tries == 1;
-  try_again(std::move(errand), at_once);
+  if (status == 307 && errand->tries == 1) return try_again(std::move(errand));
+  back_off(std::move(errand));
 }
 
 void GuestClient::reroute(const Errand& errand, ByteView origin) {
@@ -129,16 +138,23 @@ void GuestClient::reroute(const Errand& errand, ByteView origin) {
   ++route_;
 }
 
-void GuestClient::try_again(std::shared_ptr<Errand> errand, bool at_once) {
+void GuestClient::back_off(std::shared_ptr<Errand> errand) {
+  // Retry-After counts whole seconds, which would hide how soon a guest is back.
+  const Duration backoff =
+      std::min(kFirstBackoff * (1 << std::min(errand->tries - 1, 8)), options_.longest_backoff);
+  const Duration wait =
+      std::min(backoff / 2 + random_.up_to(backoff), errand->deadline - loop_.now());
+  agenda_.after(wait, [this, errand = std::move(errand)] {
+    budget_.wait(errand->deadline, [this, errand] { try_again(errand); });
+  });
+}
+
+void GuestClient::try_again(std::shared_ptr<Errand> errand) {
   if (loop_.now() >= errand->deadline) {
     return errand->done(errand->maybe_saved ? Ending::kUnknown : Ending::kRefused, {});
   }
   ++retries_;
-  if (at_once) return try_once(std::move(errand));
-  // Retry-After counts whole seconds, which would hide how soon a guest is back.
-  const Duration backoff =
-      std::min(kFirstBackoff * (1 << std::min(errand->tries - 1, 8)), options_.longest_backoff);
-  agenda_.after(backoff / 2 + random_.up_to(backoff), [this, errand] { try_once(errand); });
+  try_once(std::move(errand));
 }
 
 Bytes fresh_key_header(WallTime now, Random& random) {

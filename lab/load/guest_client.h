@@ -10,6 +10,7 @@
 
 #include "lab/load/agenda.h"
 #include "lab/load/random.h"
+#include "lab/load/retry_budget.h"
 #include "platform/http/client.h"
 #include "platform/http/server.h"
 
@@ -48,8 +49,8 @@ class GuestClient {
  public:
   struct Options {
     http::Client::Options http = {.connections = 256, .pipeline = 32, .idle = 100s};
-    Duration try_timeout = 2s;
-    Duration patience = 30s;  // For all tries together.
+    Duration try_timeout = 2s;  // Or a quarter of the request's age, if that is more.
+    Duration patience = 30s;    // For all tries together.
     // A gateway's 408 is a refusal once a request is this old, and a wrong answer before that.
     Duration arrival_limit = http::Limits{}.request;
     Duration longest_backoff = 160ms;
@@ -83,25 +84,29 @@ class GuestClient {
     bool accept_refusal = false;
     bool maybe_saved = false;
     int tries = 0;
-    uint64_t route = 0;  // The value of route_ at the last try.
+    uint64_t route = 0;    // The value of route_ at the last try.
+    uint64_t answers = 0;  // And that of answers_.
   };
 
   void try_once(std::shared_ptr<Errand> errand);
   void on_response(std::shared_ptr<Errand> errand, const Result<Response>& response);
   void reroute(const Errand& errand, ByteView origin);
-  void try_again(std::shared_ptr<Errand> errand, bool at_once);
+  void back_off(std::shared_ptr<Errand> errand);
+  void try_again(std::shared_ptr<Errand> errand);
 
   net::EventLoop& loop_;
   Gateways& gateways_;
   Options options_;
   std::string origin_;
   std::string prefix_;
-  std::string url_;     // Reused for each try.
-  uint64_t route_ = 0;  // Counts changes of origin_.
+  std::string url_;       // Reused for each try.
+  uint64_t route_ = 0;    // Counts changes of origin_.
+  uint64_t answers_ = 0;  // Those that came by the route in use at the time.
   uint64_t retries_ = 0;
   uint64_t stalled_tries_ = 0;
   Random random_{Random::fresh_seed()};
   Agenda agenda_;
+  RetryBudget budget_;
   http::Client client_;
   http::Client one_shot_client_;  // The server closes each of its connections after one reply.
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "platform/http/call_timer.h"
@@ -28,6 +29,7 @@ class Http2Pool::Channel final : private net::Stream::Reader, private Http2Sessi
   RealTime idle_since;
 
   size_t load() const { return calls_.size(); }
+  bool is_in_handshake() const { return reads_ == 0; }
   bool is_usable() const { return !retired_ && session_.takes_requests(); }
   bool has_room() const { return is_usable() && load() < session_.peers_most_streams(); }
 
@@ -49,10 +51,11 @@ class Http2Pool::Channel final : private net::Stream::Reader, private Http2Sessi
 
     Call& call = calls_[stream];
     call.done = std::move(done);
+    call.reads_before = reads_;
     call.unsent = call.request_body = request.body;
-    call.deadline = std::make_unique<CallTimer>(pool_.loop_, pool_.options_.excuses_waiting,
-                                                [this, stream] { time_out(stream); });
-    call.deadline->set(pool_.loop_.now() + timeout);
+    call.deadline = pool_.loop_.now() + timeout;
+    if (deadlines_.empty() || call.deadline < deadlines_.begin()->first) set_timer(call.deadline);
+    deadlines_.emplace(call.deadline, stream);
     if (stream == 0) end(stream, "no more streams can be opened");
 
     // The requests of one turn share a write.
@@ -66,11 +69,12 @@ class Http2Pool::Channel final : private net::Stream::Reader, private Http2Sessi
  private:
   struct Call {
     Client::Done done;
-    std::unique_ptr<CallTimer> deadline;
+    RealTime deadline;
     Bytes request_body;
     ByteView unsent;
     OwnedResponse response;
     Bytes failure;
+    uint64_t reads_before = 0;
   };
 
   Call* find(StreamId stream) {
@@ -82,18 +86,25 @@ class Http2Pool::Channel final : private net::Stream::Reader, private Http2Sessi
     auto node = calls_.extract(stream);
     if (!node) return;
     node.mapped().failure = failure;
-    node.mapped().deadline.reset();
+    deadlines_.erase({node.mapped().deadline, stream});
     ended_.push_back(std::move(node.mapped()));
     idle_since = pool_.loop_.now();
   }
 
-  // A server that has let a request time out gets no more on this connection.
-  void time_out(StreamId stream) {
-    retired_ = true;
-    session_.reset(stream, Http2Error::kCancel);
-    end(stream, "no response in time");
+  // A connection that was silent for a whole timeout may be dead, and gets no more requests.
+  void time_out() {
+    while (!deadlines_.empty() && deadlines_.begin()->first <= judged_) {
+      const StreamId stream = deadlines_.begin()->second;
+      retired_ |= calls_.at(stream).reads_before == reads_;
+      session_.reset(stream, Http2Error::kCancel);
+      end(stream, "no response in time");
+    }
+    if (!deadlines_.empty()) set_timer(deadlines_.begin()->first);
     report();
   }
+
+  // All that are overdue by now are judged together, once the loop has read that far.
+  void set_timer(RealTime deadline) { timer_.set(judged_ = std::max(deadline, pool_.loop_.now())); }
 
   void end_all(ByteView failure) {
     retired_ = true;
@@ -120,6 +131,7 @@ class Http2Pool::Channel final : private net::Stream::Reader, private Http2Sessi
   }
 
   void on_bytes(ByteView bytes) override {
+    ++reads_;
     if (!session_.receive(bytes)) end_all("bad response");
     report();
   }
@@ -169,7 +181,12 @@ class Http2Pool::Channel final : private net::Stream::Reader, private Http2Sessi
   const std::unique_ptr<net::Stream> stream_;
   Http2Session session_{Http2Session::Side::kClient, *this, 0, kHttp2HeadLimit};
   std::map<StreamId, Call> calls_;
+  // One timer serves them all. A loop that is behind would do little but ask one for each again.
+  std::set<std::pair<RealTime, StreamId>> deadlines_;
+  CallTimer timer_{pool_.loop_, pool_.options_.excuses_waiting, [this] { time_out(); }};
+  RealTime judged_;  // What the timer is set to.
   std::vector<Call> ended_;
+  uint64_t reads_ = 0;
   bool reporting_soon_ = false;
   bool retired_ = false;
   Lifetime lifetime_;
@@ -191,12 +208,15 @@ void Http2Pool::send(const Request& request, Duration timeout, Client::Done done
 
 Http2Pool::Channel& Http2Pool::choose_channel() {
   Channel* emptiest = nullptr;
+  size_t handshakes = 0;
   for (Channel& channel : channels_) {
     if (channel.has_room()) return channel;
+    handshakes += channel.is_in_handshake();
     if (channel.is_usable() && (!emptiest || channel.load() < emptiest->load()))
       emptiest = &channel;
   }
-  if (emptiest && channels_.size() >= options_.connections) return *emptiest;
+  if (emptiest && (channels_.size() >= options_.connections || handshakes >= options_.handshakes))
+    return *emptiest;
   const auto place = channels_.emplace(channels_.end(), *this);
   place->place = place;
   return *place;

@@ -36,4 +36,8 @@ foreach(test
            WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}/tests/cluster)
   set_tests_properties(sanitized.${name} PROPERTIES TIMEOUT 900 PROCESSORS 2
                        ENVIRONMENT TERCET_BUILD=${PROJECT_BINARY_DIR})
+  # A load's rate is fixed in real time, and a sanitized cluster needs two cores to keep up with it.
+  if(test MATCHES "UnderLoad|Mixed")
+    set_tests_properties(sanitized.${name} PROPERTIES LABELS quiet PROCESSORS 1)
+  endif()
 endforeach()

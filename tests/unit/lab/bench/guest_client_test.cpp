@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "lab/load/http2_pool.h"
 #include "platform/http/server.h"
 #include "platform/net/acceptor.h"
 #include "support/loop_test.h"
@@ -61,6 +62,59 @@ TEST_F(GuestClientTest, A408IsRetriedOnlyIfTheRequestIsOldEnoughToHaveEarnedIt) 
     ASSERT_TRUE(eventually([&] { return answer.has_value(); }));
     EXPECT_EQ(answer, status);
   }
+}
+
+TEST_F(GuestClientTest, OverHttp2ItIsNotSentAHandshakeForEachHundredRequestsEither) {
+  std::deque<test::RawPeer> peers;
+  const auto silent = *net::Acceptor::open(
+      loop, test::kAnyPort, {}, [&](auto stream) { peers.emplace_back(std::move(stream)); });
+  Gateways gateways;
+  GuestClient client(loop, "http://" + silent->address() + "/g/shop", gateways,
+                     {.http = {.protocol = &http::kHttp2}, .try_timeout = 60s});
+  const auto message = std::make_shared<const Message>(Message{.path = "/total"});
+  for (int sent = 0; sent < 2000; ++sent) client.call(message, [](Ending, const Response&) {});
+
+  ASSERT_TRUE(eventually([&] { return peers.size() >= 4; }));
+  run_for(100ms);
+  EXPECT_EQ(peers.size(), 4u);
+}
+
+TEST_F(GuestClientTest, ABacklogDoesNotMultiplyTheLoadAndIsAllAnsweredOnceThereIsRoom) {
+  constexpr int kBacklog = 2000;
+  uint16_t status = 503;
+  const auto server = *http::Server::listen(
+      loop, test::kAnyPort, {},
+      [&](const Request&, const http::Responder& responder) { responder.send({status}); });
+  Gateways gateways;
+  const RealTime began = loop.now();
+  GuestClient client(loop, "http://" + server->address() + "/g/shop", gateways,
+                     {.try_timeout = 60s, .patience = 600s});
+  const auto message = std::make_shared<const Message>(Message{.path = "/total"});
+  int answered = 0;
+  for (int sent = 0; sent < kBacklog; ++sent)
+    client.call(message, [&](Ending, const Response& reply) { answered += reply.status == 200; });
+
+  ASSERT_TRUE(eventually([&] { return client.retries() > RetryBudget::kBurst; }));
+  run_for(200ms);
+  EXPECT_LE(int64_t(client.retries()),
+            RetryBudget::kBurst + 1 + (loop.now() - began) / RetryBudget::kFreeEvery);
+  status = 200;
+  EXPECT_TRUE(eventually([&] { return answered == kBacklog; }));
+}
+
+TEST_F(GuestClientTest, AGuestWhoseRepliesAllOutlastTheTimeoutIsHeardInTheEnd) {
+  Agenda agenda(loop);
+  const auto slow = *http::Server::listen(
+      loop, test::kAnyPort, {}, [&](const Request&, const http::Responder& responder) {
+        agenda.after(200ms, [responder] { responder.send({.status = 200}); });
+      });
+  Gateways gateways;
+  GuestClient client(loop, "http://" + slow->address() + "/g/shop", gateways,
+                     {.try_timeout = 20ms, .patience = 600s});
+  bool is_answered = false;
+  client.call(std::make_shared<const Message>(Message{.path = "/total"}),
+              [&](Ending, const Response& reply) { is_answered = reply.status == 200; });
+  EXPECT_TRUE(eventually([&] { return is_answered; }));
 }
 
 }  // namespace
