@@ -1604,11 +1604,13 @@ components:
           type: array
           items: {type: object, properties: {key: {type: string}, damage: {type: string}, remedy: {type: string}}}
         etcd_silence_ms: {type: number, description: "Since etcd last confirmed a write of the leader's. The leader writes four times a second."}
+        site: {type: string, description: "Tells this etcd from one that replaces it."}
 
     TenantStatus:
       type: object
       properties:
         guests: {type: array, items: {$ref: "#/components/schemas/TenantGuest"}}
+        site: {type: string, description: "Tells this etcd from one that replaces it."}
 
     LogEntry:
       type: object

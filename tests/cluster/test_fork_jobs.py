@@ -11,3 +11,6 @@ class ForkJobs(ChoiceTest):
 
     def test_so_is_its_continuation(self):
         self.assertEqual(self.fork_a_payroll(is_continued=True), ["1", "2"])
+
+    def test_so_is_one_whose_overdue_step_makes_no_call(self):
+        self.assertEqual(self.fork_a_payroll("--env=DAWDLES=1"), ["1", "2"])

@@ -20,11 +20,6 @@ class Restores(SourceTest, LargeLedgerTest):
         demand(restore.poll() == 0, "the ledger's pages are lost")
 
     @open_bug
-    def test_a_fork_whose_overdue_step_makes_no_call_is_not_released_amid_its_job(self):
-        paid = self.fork_a_payroll("--env=DAWDLES=1")
-        demand(paid == ["1", "2"], f"the bank paid {paid}")
-
-    @open_bug
     def test_a_copy_of_a_file_is_not_continued_on_another_cluster(self):
         file, key = self.start(hosts=3).folder / "backup", fresh_key()
         self.open_shop("shop")

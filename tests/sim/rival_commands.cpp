@@ -133,12 +133,9 @@ class RivalCommands {
       calm = std::exchange(last, listed()) == listed() && is_whole ? calm + 1 : 0;
       return calm > 40;
     };
-    int tries = 0;
     const auto mend = [&] {
       if (listed()) return release();
-      // The archive refuses if the last guest of the name was stopped before it had started.
-      ++tries % 50 == 0 && forked_file_ ? go_on_from(*forked_file_, kName, RestoredAs::kFork)
-                                        : restore({kName});
+      restore({kName});
     };
     insist("a restore", mend, has_settled);
   }
@@ -267,7 +264,7 @@ class RivalCommands {
       if (run_.random.percent(40)) stop();
       run_.pass(run_.random.spread(100us, 1s));
       run_.random.percent(60) ? restore({.name = kName, .replace = true, .until = until})
-                              : go_on_from(forked_file_.emplace(file), kName, RestoredAs::kFork);
+                              : go_on_from(file, kName, RestoredAs::kFork);
       disturb(nemesis);
     }
     // Once before the review, and once after it.
@@ -307,7 +304,6 @@ class RivalCommands {
   FakeDisk::Image old_disk_;
   std::string wrong_calendar_;  // Of one machine at most.
   std::optional<Backup> spent_file_;
-  std::optional<Backup> forked_file_;
 };
 
 }  // namespace

@@ -317,6 +317,7 @@ AskSuccessions::Answer Archiver::find_successions(const AskSuccessions& asked) c
   AskSuccessions::Answer found;
   for (const auto& [id, succession] : store_->catalog().successions()) {
     if (succession.runs.empty() || succession.runs.back().spec.name != asked.name) continue;
+    if (succession.ended_unstarted()) continue;
     SuccessionSummary& summary = found.emplace_back(summarize(succession));
     const auto range =
         asked.until ? store_->catalog().range_through(succession, *asked.until) : std::nullopt;

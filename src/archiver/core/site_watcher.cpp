@@ -5,6 +5,7 @@
 #include "archiver/store/sealed_file.h"
 #include "cluster/archive/site_list.h"
 #include "cluster/membership/module_fetcher.h"
+#include "cluster/membership/site_id.h"
 #include "cluster/membership/uplink.h"
 #include "cluster/records/keys.h"
 #include "common/base/codec.h"
@@ -53,7 +54,7 @@ SiteWatcher::SiteWatcher(const cluster::Context& context, cluster::ArchiverRecor
   register_self();
 }
 
-std::string SiteWatcher::site() const { return mirror_.get(keys::kSite).value.value_or(""); }
+std::string SiteWatcher::site() const { return cluster::site_id(mirror_); }
 
 bool SiteWatcher::is_registered() const {
   return !site().empty() && mirror_.get(own_key_).value == own_record_;
@@ -84,8 +85,7 @@ void SiteWatcher::register_self() {
   if (is_registered()) return;
   const auto ignore = [](const Result<Store::Outcome>&) {};
   context_.store.commit({.writes = {{own_key_, own_record_}}}, ignore);
-  context_.store.commit(
-      {{{keys::kSite, 0}}, {{keys::kSite, to_hex(context_.loop.random_bytes(8))}}}, ignore);
+  cluster::draw_site_id(context_);
 }
 
 // Nothing in a folder shows that it is an earlier copy, which lacks what this archiver has
@@ -211,9 +211,13 @@ void SiteWatcher::record_token(const GuestSpec& listed) {
 }
 
 void SiteWatcher::follow_lasting(const std::vector<Store::Item>& changes) {
-  const auto& sites = store_.catalog().sites();
-  if (std::ranges::count(changes, keys::kSite, &Store::Item::key) > 0 && sites.contains(site())) {
-    for (const auto& [key, value] : sites.at(site()).records) lasting_.learn(key, value);
+  if (std::ranges::count(changes, keys::kSite, &Store::Item::key) > 0) {
+    for (const auto& [id, each] : store_.catalog().sites()) {
+      for (const auto& [key, value] : each.records) {
+        // A file that one site has used is used up for all.
+        if (id == site() || key.starts_with(keys::kRecentBackups)) lasting_.learn(key, value);
+      }
+    }
   }
   for (const Store::Item& item : changes) {
     lasting_.follow(item);

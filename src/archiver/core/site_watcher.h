@@ -1,7 +1,7 @@
 // An archiver's membership of the cluster. It registers the archiver, and copies into the archive
 // what a new cluster would need of etcd: LastingRecords, quotas and the list of guests.
 //
-// Each etcd has an id, which the first archiver to see it draws. So an archiver that is pointed at
+// Each etcd has an id: see cluster/membership/site_id.h. So an archiver that is pointed at
 // a new, empty etcd begins a new list, and does not take the old one's guests for stopped.
 
 #pragma once

@@ -88,6 +88,13 @@ bool Succession::has_open_entries() const {
   return std::ranges::any_of(runs, [](const LogRun& run) { return !run.open_entries.empty(); });
 }
 
+bool Succession::ended_unstarted() const {
+  return notes.stopped == id && std::ranges::all_of(runs, [&](const LogRun& run) {
+           return run.spec.id == id && run.first == Checkpoint{}.index && run.bases.empty() &&
+                  !run.is_copy;
+         });
+}
+
 uint64_t Succession::bytes() const {
   uint64_t files = 0, pages = 0;
   for (const LogRun& run : runs) {

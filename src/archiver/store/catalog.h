@@ -89,6 +89,8 @@ struct Succession {
   SuccessionNotes notes;
 
   bool has_open_entries() const;
+  // Its only guest came from a file, and was stopped before it had a snapshot, so before any input.
+  bool ended_unstarted() const;
   // Of its closed files and cold pages, without its modules.
   uint64_t bytes() const;
   TERCET_FIELDS(id, generation, runs, unlisted_since)

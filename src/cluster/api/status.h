@@ -236,19 +236,21 @@ struct ClusterView {
   std::vector<DamagedRecordView> damaged_records;
 
   std::vector<ArchiverView> archivers;
+  std::string site;  // Each new etcd has another.
 
   // It was read from a TenantView.
   bool is_for_tenant() const { return controllers.empty(); }
 
   TERCET_FIELDS(hosts, gateways, controllers, guests, quotas, guests_without_spare,
                 latency_bounds_ms, etcd_silence_ms, format, spare_machines, spare_zones, zones,
-                guests_sharing_a_zone, damaged_records, archivers)
+                guests_sharing_a_zone, damaged_records, archivers, site)
 };
 
 struct TenantView {
   std::vector<TenantGuestView> guests;
+  std::string site;
 
-  TERCET_FIELDS(guests)
+  TERCET_FIELDS(guests, site)
 };
 
 // A node, in the form of Prometheus's HTTP service discovery.

@@ -24,13 +24,15 @@ inline const std::string kHosts = kState + "hosts/";
 inline const std::string kControllers = kState + "controllers/";  // Every node follows this.
 inline const std::string kDrains = kState + "drains/";
 inline const std::string kArchivers = kState + "archivers/";
-inline const std::string kSite = kState + "site";  // See archiver/core/site_watcher.h.
+inline const std::string kSite = kState + "site";  // See cluster/membership/site_id.h.
 inline const std::string kRestoredSites = kState + "restored-sites/";
 // That site's guest has come back in this one, so an archiver that still lists it there is wrong.
 inline std::string taken_over(const std::string& site, GuestId succession) {
   return fmt::format("{}{}/{}", kRestoredSites, site, succession);
 }
 inline const std::string kFinalBackups = kState + "final-backups/";
+// Copies of each tenant's newest, which are LastingRecords. Then TENANT/STATE.
+inline const std::string kRecentBackups = kState + "recent-backups/";
 inline const std::string kRestores = kState + "restores/";
 inline const std::string kModules = kState + "modules/";
 inline const std::string kKept = kState + "kept/";  // Each host writes its own.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/membership/site_id.h"
 #include "cluster/records/keys.h"
 #include "common/base/format_rules.h"
 #include "controller/policy/gateway_policy.h"
@@ -130,6 +131,7 @@ bool StatusReporter::is_up(Role role, const std::string& id) const {
 StatusSnapshot StatusReporter::snapshot(const ControllerRecord& self) const {
   Status status = status_of_nodes(self);
   status.quotas = shares_.status();
+  status.site = cluster::site_id(mirror_);
   status.etcd_silence = chain_.silence();
   status.format = state_.format();
   status.damaged_records = damaged_.all();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/membership/site_id.h"
 #include "cluster/records/keys.h"
 #include "controller/policy/timings.h"
 #include "controller/state/agreed_calendar.h"
@@ -171,6 +172,7 @@ void Leader::tick() {
   }
   if (now >= next_calendar_) {
     next_calendar_ = now + 1s;
+    if (site_id(mirror_).empty()) draw_site_id(context_);
     chain_.set_calendar(agreed_calendar(context_.loop, state_, detector_));
   }
   waiters_.poll();
@@ -189,6 +191,7 @@ void Leader::follow(const std::vector<Store::Item>& changes) {
     withdrawals_.follow(item);
     kept_.follow(item);
     quotas_.follow(item);
+    backups_.follow(item.key);
     if (by_a_leader.contains(item.modified)) continue;
     for (const std::string* prefix : {&keys::kGuests, &keys::kSpecs}) {
       if (item.key.starts_with(*prefix)) quarantine_.on_changed(item.key.substr(prefix->size()));

@@ -108,7 +108,7 @@ class Leader {
   DamagedRecords damaged_;
   SlipShares shares_;
   ArchiverSets archivers_{context_, mirror_, state_};
-  FinalBackups backups_{context_, mirror_, chain_};
+  FinalBackups backups_{context_, mirror_, chain_, lasting_};
   Stopper stopper_;
   EnvKeyKeeper env_keys_;
   DeadlineKeeper deadlines_;

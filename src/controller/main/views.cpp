@@ -269,7 +269,8 @@ api::ClusterView view(const Status& status, const Timing& usual) {
           status.zones,
           status.guests_sharing_a_zone,
           std::move(damaged),
-          in_natural_order(view_all(status.archivers))};
+          in_natural_order(view_all(status.archivers)),
+          status.site};
 }
 
 // Nodes that are down are listed too, so that Prometheus misses them.
@@ -307,7 +308,7 @@ std::vector<api::GuestScrapeTarget> scrape_targets(const api::TenantView& own,
 
 api::TenantView tenant_view(const Status& status, const std::string& tenant,
                             const OpenDeployments& unanswered) {
-  api::TenantView visible;
+  api::TenantView visible{.site = status.site};
   for (const GuestStatus& guest : status.guests) {
     if (guest.spec.tenant == tenant) visible.guests.push_back(tenant_view(guest, unanswered));
   }

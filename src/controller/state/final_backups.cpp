@@ -6,15 +6,23 @@ namespace tercet::controller {
 
 using cluster::FinalBackupRecord;
 using cluster::keys::kFinalBackups;
+using cluster::keys::kRecentBackups;
 
 FinalBackups::FinalBackups(const cluster::Context& context, const cluster::Mirror& mirror,
-                           CommitChain& chain)
-    : chain_(chain) {
+                           CommitChain& chain, LastingWriter& lasting)
+    : context_(context), chain_(chain), lasting_(lasting) {
   for (const Store::Item& item : mirror.under(kFinalBackups)) {
     by_state_[item.key.substr(kFinalBackups.size())] =
         context.read<FinalBackupRecord>(item).if_sound().value_or(
             FinalBackupRecord{.successor = "(its record is damaged)"});
   }
+  for (const auto& [key, known] : lasting.known()) follow(key);
+}
+
+void FinalBackups::follow(const std::string& key) {
+  if (!key.starts_with(kRecentBackups)) return;
+  if (auto newest = context_.read<FinalBackupRecord>(lasting_.get(key)).if_sound())
+    by_state_[key.substr(key.rfind('/') + 1)] = std::move(*newest);
 }
 
 bool FinalBackups::has(const std::string& state, const std::optional<std::string>& tenant) const {
@@ -79,7 +87,11 @@ void FinalBackups::on_stop(const Guest& guest, const std::string& state) {
 }
 
 void FinalBackups::write(const std::string& state, const FinalBackupRecord& record) {
+  constexpr size_t kMostLastingBytesOfTenant = 64 << 10;  // Over 200 records.
   chain_.append({{kFinalBackups + state, print_record(record)}});
+  const std::string own = kRecentBackups + record.tenant + "/";
+  lasting_.write(own + state, record);
+  lasting_.prune(own, kMostLastingBytesOfTenant, [](const std::string&) { return true; });
 }
 
 void FinalBackups::add(const std::string& state, FinalBackupRecord record) {

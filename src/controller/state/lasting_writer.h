@@ -18,6 +18,7 @@ class LastingWriter {
       : context_(context), records_(records), chain_(chain) {}
 
   Store::Item get(const std::string& key) const;
+  const auto& known() const { return records_.all(); }
   // A damaged record counts as an empty one.
   template <class Record>
   Record read(const std::string& key) const {

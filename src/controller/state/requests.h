@@ -256,6 +256,7 @@ struct Status {
   std::vector<QuotaStatus> quotas;
   // Guests with a seat that no host could take over now. Above zero, the cluster lacks spare room.
   uint32_t guests_without_spare = 0;
+  std::string site;         // See cluster/membership/site_id.h.
   Duration etcd_silence{};  // See CommitChain::silence().
   Format format = kOldestFormat;
   uint32_t spare_machines = 0;  // See placement::SpareRoom.

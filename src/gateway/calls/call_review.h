@@ -13,11 +13,7 @@ namespace tercet::gateway {
 
 class CallReview {
  public:
-  void hold(const Output& call) {
-    held_.emplace(call.id, call);
-    has_held_any_ = true;
-  }
-  bool has_held_any() const { return has_held_any_; }
+  void hold(const Output& call) { held_.emplace(call.id, call); }
 
   std::optional<Output> take(uint64_t number) {
     auto node = held_.extract(number);
@@ -34,7 +30,6 @@ class CallReview {
 
  private:
   std::map<uint64_t, Output> held_;
-  bool has_held_any_ = false;
   std::vector<Output> replies_;  // Only to requests that were open when the hold began.
 };
 
@@ -44,7 +39,7 @@ struct ReviewStatus {
   bool has_open_work = false;  // A client still waits, or a call that is not held has no result.
   std::map<uint64_t, Output> calls;
   std::vector<uint64_t> unsent;  // Those of them that no earlier gateway can have sent.
-  // A fork has made calls and now rests, so its next step may be one that the original took.
+  // A fork will wake by itself, and its next step may be one that the original took.
   bool may_be_amid_a_job = false;
   std::optional<Duration> doubt_left;  // See common/model/doubt_of_keys.h.
 };

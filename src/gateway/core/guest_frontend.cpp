@@ -641,10 +641,7 @@ ReviewStatus GuestFrontend::review() const {
       calls_.count_open() > status.calls.size() ||
       (hold() == Hold::kDraining && pending_.has_sealed()) ||
       (hold() == Hold::kReview && sequencer_.time_reached() < quiet_at_.value_or(kNever));
-  // An earlier gateway, or its predecessor's, may have held calls.
-  status.may_be_amid_a_job =
-      hold() == Hold::kReview && sequencer_.next_activity() &&
-      (review_.has_held_any() || epoch_ > Epoch{1} || spec_.archive.value.is_continuation());
+  status.may_be_amid_a_job = hold() == Hold::kReview && sequencer_.next_activity();
   const ClockSetting* clocks = sequencer_.clock_setting();
   status.doubt_left =
       doubt_left(spec_, clocks ? clocks->measured(sequencer_.clock().anchor(loop_.now())) : 0ns);

@@ -287,7 +287,7 @@ void add_status(Command root) {
       print_damaged_records(*status);
       print_archive_lags(*status);
     } else if (status->is_for_tenant()) {
-      print_json(api::TenantView{{status->guests.begin(), status->guests.end()}});
+      print_json(api::TenantView{{status->guests.begin(), status->guests.end()}, status->site});
     } else {
       print_json(*status);
     }

@@ -69,30 +69,14 @@ Result<> announce_restored(const api::GuestView& guest, bool json) {
   warn_if_without_standby(guest, stderr);
   for (const std::string& setting : guest.left_out)
     fmt::print(stderr, "Left out, since it has been withdrawn: {}\n", harmless(setting));
-  if (!json && !guest.restored_from.empty())
-    fmt::print("Brought back {}.\n", harmless(guest.restored_from));
-  if (json) {
-    print_json(guest);
-  } else if (guest.awaits_review) {
-    fmt::print(
-        "{0} is restored, and may not know all calls that were made. It serves once you have "
-        "reviewed its own: see `tercet calls {0}`\n",
-        guest.name);
-  } else if (guest.state == "halted") {
-    fmt::print("{} is restored, and is halted as it was: it {}\n", guest.name,
-               harmless(guest.reason));
-  } else {
-    fmt::print("{} is serving at {}\n", guest.name, guest.url);
-  }
+  json ? print_json(guest) : announce_state(guest);
   return {};
 }
 
 // Tells the guest that has the name from any other. Empty if none has.
-Result<std::string> find_bearer(const client::Cluster& cluster, const std::string& name) {
-  return cluster.status().map([&](const api::ClusterView& status) {
-    const auto guest = std::ranges::find(status.guests, name, &api::GuestView::name);
-    return guest == status.guests.end() ? std::string() : guest->name + guest->instance;
-  });
+std::string find_bearer(const std::string& name, const api::ClusterView& status) {
+  const auto guest = std::ranges::find(status.guests, name, &api::GuestView::name);
+  return guest == status.guests.end() ? std::string() : guest->name + guest->instance;
 }
 
 Result<> restore(const client::Cluster& cluster, RestoreArguments options) {
@@ -128,17 +112,18 @@ Result<> restore(const client::Cluster& cluster, RestoreArguments options) {
         "of a fork. Leave --continue out, and review the calls with `tercet calls`",
         options.file);
   }
-  const UsedNote note(options.file, *backup, options.chosen.name, cluster.file());
+  const auto before = was_final ? cluster.status() : api::ClusterView();
+  TERCET_TRY(before);
+  const UsedNote note(options.file, *backup, options.chosen.name, cluster.file(), before->site);
   if (options.chosen.continues) TERCET_TRY(note.check_is_unused());
   backup->settings = settings_for(options, std::move(backup->settings));
-  const auto bearer = was_final ? find_bearer(cluster, options.chosen.name) : std::string();
-  TERCET_TRY(bearer);
+  const auto bearer_in = std::bind_front(find_bearer, options.chosen.name);
   if (was_final) note.begin();
   Result<api::GuestView> guest = cluster.restore(*backup);
   if (!guest) {
     const bool may_be_under_way =
         guest.error().message.find("may have been done") != std::string::npos;
-    if (was_final && !may_be_under_way && find_bearer(cluster, options.chosen.name) == *bearer)
+    if (was_final && !may_be_under_way && cluster.status().map(bearer_in) == bearer_in(*before))
       note.take_back();
     // So says a controller of the last release, of the part that names the format.
     const std::string why = harmless(guest.error().message);

@@ -21,6 +21,21 @@ Result<double> parse_past_time(const std::string& text) {
   return absl::ToDoubleSeconds(time - absl::UnixEpoch());
 }
 
+void announce_state(const api::GuestView& guest) {
+  if (!guest.restored_from.empty()) fmt::print("Brought back {}.\n", harmless(guest.restored_from));
+  if (guest.awaits_review) {
+    fmt::print(
+        "{0} is restored, and may not know all calls that were made. It serves once you have "
+        "reviewed its own: see `tercet calls {0}`\n",
+        guest.name);
+  } else if (guest.state == "halted") {
+    fmt::print("{} is restored, and is halted as it was: it {}\n", guest.name,
+               harmless(guest.reason));
+  } else {
+    fmt::print("{} is serving at {}\n", guest.name, guest.url);
+  }
+}
+
 Result<api::GuestView> restore_from_archive(const client::Cluster& cluster, const std::string& name,
                                             const api::ArchiveRestoreRequest& request) {
   return cluster.call(api::verbs::kRestoreFromArchive, name, request, /*timeout=*/2h);
@@ -47,9 +62,7 @@ Result<> restore_site(const std::function<Result<client::Cluster>()>& open_clust
       });
       restored += guest.has_value();
       if (!guest) fmt::print(stderr, "tercet: {}: {}\n", wanted.name, guest.error().message);
-      if (guest && !json && !guest->restored_from.empty())
-        fmt::print("Brought back {}.\n", harmless(guest->restored_from));
-      if (guest && !json) fmt::print("{} is {} at {}\n", guest->name, guest->state, guest->url);
+      if (guest && !json) announce_state(*guest);
     }
   };
   // Enough to keep every archiver replaying while hosts take up the guests before.

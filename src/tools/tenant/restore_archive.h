@@ -16,4 +16,7 @@ Result<api::GuestView> restore_from_archive(const client::Cluster& cluster, cons
 Result<> restore_site(const std::function<Result<client::Cluster>()>& open_cluster, bool force,
                       bool json);
 
+// Prints what was brought back, and whether it serves.
+void announce_state(const api::GuestView& guest);
+
 }  // namespace tercet::cli

@@ -191,7 +191,14 @@ Result<> back_up_and_stop(const client::Cluster& cluster, const std::string& nam
     }
     return fail("each backup of {} had a call under way: see `tercet status`, and try again", name);
   }();
-  if (done) return last ? write_as_final(file, password, std::move(*last)) : done;
+  if (done && last) return write_as_final(file, password, std::move(*last));
+  if (done) {
+    fmt::print(stderr,
+               "Warning: {} was a fork that awaited its review or doubted keys, so `tercet restore "
+               "--continue` refuses {}. Restore it without that option, and review its calls.\n",
+               name, file);
+    return done;
+  }
   if (!before->awaits_review && release(cluster, name, own)) return done;
   return fail(
       "{}. Repeat this command to finish. If {} is still held, `tercet calls {} --release` lets it "

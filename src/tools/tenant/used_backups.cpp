@@ -19,10 +19,11 @@ std::filesystem::path note_beside(const std::string& file) {
 }  // namespace
 
 UsedNote::UsedNote(const std::string& file, const api::BackupFile& backup,
-                   const std::string& successor, const client::ClusterFile& cluster)
+                   const std::string& successor, const client::ClusterFile& cluster,
+                   const std::string& site)
     : path_(note_beside(file)),
       state_(to_hex(sha256(backup.state))),
-      cluster_(to_hex(sha256(encode(cluster.controllers, cluster.authority)).substr(0, 8))),
+      cluster_(to_hex(sha256(encode(cluster.controllers, cluster.authority, site)).substr(0, 8))),
       line_(fmt::format("{} {}\n", state_, successor)),
       unanswered_line_(fmt::format("{} {} {}\n", state_, successor, cluster_)) {}
 

@@ -1,6 +1,6 @@
-// A cluster knows which final backups it has restored, but no other cluster does, and nor does a
-// new etcd. So the command leaves a note, FILE.used, beside the file. The backup itself is never
-// written to.
+// A cluster knows which final backups it has restored, but no other cluster does, and a new
+// etcd may not. So the command leaves a note, FILE.used, beside the file. The backup itself is
+// never written to.
 
 #pragma once
 
@@ -10,11 +10,12 @@
 namespace tercet::cli {
 
 // A note has lines of "STATE SUCCESSOR", with the SHA-256 of a backup's state. Until the cluster
-// has answered, a third word names that. It may be asked again, since it knows the outcome.
+// has answered, a third word names it and its etcd. It may be asked again, since it knows the
+// outcome.
 class UsedNote {
  public:
   UsedNote(const std::string& file, const api::BackupFile& backup, const std::string& successor,
-           const client::ClusterFile& cluster);
+           const client::ClusterFile& cluster, const std::string& site);
 
   Result<> check_is_unused() const;
   // These three print a warning if they cannot write.
