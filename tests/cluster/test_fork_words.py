@@ -28,9 +28,11 @@ class Forks(SiteTest):
 
     def test_one_that_was_stopped_before_it_started_does_not_hide_its_namesake(self):
         file, cluster = self.stop_shop(), self.cluster
-        cluster.admin("a1", "PUT", "/v1/fault", {"cut_in": True, "cut_out": True, "peers": cluster.ids("h")})
+        for host in cluster.ids("h"):
+            cluster.admin(host, "PUT", "/v1/fault", {"cut_in": True, "cut_out": True, "peers": ["a1"]})
         self.begin("restore", "shop", file)
         wait_until("the archiver has its log", lambda: cluster.status()["archivers"][0]["guests"] == 2)
         cluster.run("stop", "shop", "--yes")
-        cluster.admin("a1", "PUT", "/v1/fault", {})
+        for host in cluster.ids("h"):
+            cluster.admin(host, "PUT", "/v1/fault", {})
         cluster.run("restore", "shop", "--from-archive")
