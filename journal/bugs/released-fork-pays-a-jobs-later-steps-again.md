@@ -8,8 +8,8 @@ Found by: a model's outside check of the limits that the documents admit.
 
 **Cause.** A fork counted as calm while it rested.
 
-**Mend.** `--release` refuses a fork that has made a call and will wake by itself. Every wait that the original finished is overdue at the restore, so such a job's next call is held at once. Refusing for any timer was rejected, since it would catch every guest that has one. A job whose overdue step makes no call is still missed.
+**Mend.** `--release` refuses a fork that will wake by itself. At first it refused only one that had made a call, and so missed a job whose overdue step makes none. Nothing tells such a job from a harmless timer.
 
-**Test.** `cluster.fork_jobs`. The rest is expected to fail in `test_open_restore.py`.
+**Test.** `cluster.fork_jobs`
 
-**Cost.** `--accept-timers`, for a fork with calls and a timer that never ends.
+**Cost.** `--accept-timers`, for every fork that may make calls and has a timer that never ends.

@@ -92,7 +92,7 @@ class Access(ClusterTest):
         leader = self.cluster.leader()
         status = self.ask(leader, "GET /v1/status", self.tokens["ann"]).json
         guest = self.ask(leader, "GET /v1/guests/anns", self.tokens["ann"]).json
-        self.assertEqual(status, {"guests": [guest]})
+        self.assertEqual(status, {"guests": [guest], "site": self.cluster.status()["site"]})
         self.assertCountEqual(guest, "name tenant url host_name state reason timing release module"
                                      " revision upgrading slowed awaits_review secrets instance left_out restored_from".split())
         self.assertEqual(json.loads(self.run_as("ann", "status", "--json").stdout), status)

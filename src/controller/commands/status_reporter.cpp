@@ -114,7 +114,7 @@ Outcome<GuestStatus> StatusReporter::guest_status(const std::string& name) const
 }
 
 Status StatusReporter::status_of(const Tenant& tenant) const {
-  Status status;
+  Status status{.site = cluster::site_id(mirror_)};
   for (const Guest* guest : state_.list_guests_of(tenant))
     status.guests.push_back(describe(*guest));
   for (const auto& [name, guest] : state_.quarantined()) {
