@@ -15,7 +15,8 @@ constexpr size_t kMostWrittenBack = 16;  // Inside the store's limit on one tran
 bool LastingRecords::covers(const std::string& key) {
   return key.starts_with(keys::kRevoked) || key.starts_with(keys::kTenants) ||
          key.starts_with(keys::kWithdrawn) || key.starts_with(keys::kStopped) ||
-         key.starts_with(keys::kQuotas) || key.starts_with(keys::kRecentBackups);
+         key.starts_with(keys::kQuotas) || key.starts_with(keys::kRecentBackups) ||
+         key.starts_with(keys::kHeldNames);
 }
 
 std::optional<RecordVersion> LastingRecords::version_of(const std::string& key, ByteView value) {

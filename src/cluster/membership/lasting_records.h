@@ -1,5 +1,5 @@
 // The records of etcd that must outlast an old or empty one: revoked nodes, tenants' tokens and
-// quotas, stops, final backups, and what has been withdrawn from guests.
+// quotas, stops, held names, final backups, and what has been withdrawn from guests.
 //
 // Each has a version that only rises. Controllers and archivers keep the newest that they have seen
 // on their own disks, and write it back when etcd has an older one, or none.

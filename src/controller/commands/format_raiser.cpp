@@ -28,7 +28,8 @@ void FormatRaiser::tick() {
 // The hosts that have the guests then register only in a rebuild, and a newer format than they know
 // would shut them out of it.
 bool FormatRaiser::may_await_old_hosts() const {
-  if (!state_.guests().empty() || rebuilder_.are_all_listed()) return false;
+  if (!state_.guests().empty() || rebuilder_.are_all_listed() || rebuilder_.has_judged_a_guest())
+    return false;
   return state_.hosts().empty() || rebuilder_.is_open();
 }
 

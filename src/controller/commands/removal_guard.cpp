@@ -86,18 +86,29 @@ Outcome<> check_log_is_elsewhere(const Guest& guest, const Health& health) {
 }
 
 Outcome<> RemovalGuard::check_archive(const std::string& node) const {
+  std::set<std::string> incomplete;
+  for (const ArchiverStatus& archiver : archivers.status()) {
+    if (archiver.is_refilling) incomplete.insert(archiver.record.id);
+  }
+  for (const auto& [id, guest] : state.guests()) {
+    if (!guest.report) continue;
+    const std::vector<std::string>& behind = guest.report->archive.value.behind;
+    incomplete.insert(behind.begin(), behind.end());
+  }
   const auto is_lost = [&](const ArchiverAddress& member) {
-    return member.id == node || is_revoked(member.id) || !archivers.answers(member);
+    return member.id == node || is_revoked(member.id) || !archivers.answers(member) ||
+           incomplete.contains(member.id);
   };
   for (const auto& [name, set] : archivers.sets()) {
     if (std::ranges::count(set.members, node, &ArchiverAddress::id) == 0) continue;
     const std::vector<ArchiverAddress> members = set.for_assignment();
     if (std::cmp_less(std::ranges::count_if(members, is_lost), archive_quorum(members.size())))
       continue;
-    return refuse(Refusal::Kind::kConflict,
-                  "{} may have the only copy of a part of the archive. Start the other archivers "
-                  "of its set, if it has any. To give that part up, add --force",
-                  node);
+    return refuse(
+        Refusal::Kind::kConflict,
+        "{} may have the only copy of a part of the archive. Start the other archivers "
+        "of its set, if it has any, and let them catch up. To give that part up, add --force",
+        node);
   }
   return {};
 }

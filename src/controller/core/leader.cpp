@@ -35,7 +35,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       gateways_(context, state_, health_, detector, repairs_),
       modules_(context, mirror, detector, chain_, state_, term),
       quotas_(context, mirror, chain_, state_, lasting_),
-      names_(context, mirror, chain_),
+      names_(context, mirror, chain_, state_, lasting_),
       quarantine_(context, {mirror, chain_, state_, health_, names_, actions_}),
       damaged_(mirror),
       shares_(context, mirror, chain_, state_, quotas_),
@@ -193,6 +193,7 @@ void Leader::follow(const std::vector<Store::Item>& changes) {
     quotas_.follow(item);
     backups_.follow(item.key);
     if (by_a_leader.contains(item.modified)) continue;
+    names_.follow(item.key);
     for (const std::string* prefix : {&keys::kGuests, &keys::kSpecs}) {
       if (item.key.starts_with(*prefix)) quarantine_.on_changed(item.key.substr(prefix->size()));
     }

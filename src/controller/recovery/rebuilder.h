@@ -59,6 +59,8 @@ class Rebuilder {
   // Hosts may join with the disks that they have.
   bool is_open() const { return open_until_.has_value(); }
   bool are_all_listed() const { return are_all_listed_; }
+  // In a round that was no dry run. If all were refused, restores come next.
+  bool has_judged_a_guest() const { return has_judged_a_guest_; }
 
  private:
   struct Round {
@@ -100,6 +102,7 @@ class Rebuilder {
   std::optional<RealTime> open_until_;  // While etcd has keys::kRebuilding.
   RealTime under_way_until_ = RealTime::min();
   bool has_been_open_ = false;
+  bool has_judged_a_guest_ = false;
   bool are_all_listed_;  // Whether etcd has keys::kAllListed.
 };
 

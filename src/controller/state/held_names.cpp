@@ -7,13 +7,20 @@ namespace tercet::controller {
 
 using namespace cluster;
 
-HeldNames::HeldNames(const Context& context, const Mirror& mirror, CommitChain& chain)
-    : context_(context), chain_(chain) {
-  for (const Store::Item& item : mirror.under(keys::kHeldNames)) {
-    // If nobody can tell whose it was, it is held from every tenant.
-    const auto record = context.read<HeldNameRecord>(item).if_sound();
-    enter(item.key.substr(keys::kHeldNames.size()), record ? record->tenant : Tenant());
-  }
+HeldNames::HeldNames(const Context& context, const Mirror& mirror, CommitChain& chain,
+                     const ClusterState& state, LastingWriter& lasting)
+    : context_(context), chain_(chain), state_(state), lasting_(lasting) {
+  for (const Store::Item& item : mirror.under(keys::kHeldNames)) follow(item.key);
+  for (const auto& [key, known] : lasting.known()) follow(key);
+}
+
+void HeldNames::follow(const std::string& key) {
+  if (!key.starts_with(keys::kHeldNames)) return;
+  const Store::Item item = lasting_.get(key);
+  if (!item.value) return;
+  // If nobody can tell whose it was, it is held from every tenant.
+  const auto record = context_.read<HeldNameRecord>(item).if_sound();
+  enter(key.substr(keys::kHeldNames.size()), record ? record->tenant : Tenant());
 }
 
 void HeldNames::enter(const std::string& name, const Tenant& tenant) {
@@ -23,7 +30,8 @@ void HeldNames::enter(const std::string& name, const Tenant& tenant) {
 
 void HeldNames::hold(const std::string& name, const Tenant& tenant) {
   enter(name, tenant);
-  chain_.append({{keys::kHeldNames + name, print_record(HeldNameRecord{tenant})}});
+  lasting_.begin_step();
+  lasting_.write(keys::kHeldNames + name, HeldNameRecord{tenant});
   const auto oldest = holds_.lower_bound({tenant, RealTime::min()});
   if (std::distance(oldest, holds_.lower_bound({tenant, RealTime::max()})) > kMostOfTenant) {
     release(std::string(oldest->name));
@@ -38,6 +46,8 @@ void HeldNames::release(const std::string& name) {
 }
 
 bool HeldNames::is_held_from(const std::string& name, const Tenant& tenant) const {
+  // A node that was away may have brought back a hold that had ended.
+  if (const Guest* bearer = state_.find(name); bearer && bearer->tenant() == tenant) return false;
   const auto hold = by_name_.find(name);
   return hold != by_name_.end() && hold->second->tenant != tenant;
 }

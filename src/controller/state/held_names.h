@@ -8,6 +8,7 @@
 #include <set>
 
 #include "controller/state/cluster_state.h"
+#include "controller/state/lasting_writer.h"
 
 namespace tercet::controller {
 
@@ -16,7 +17,11 @@ class HeldNames {
   // Beyond this a tenant's oldest is let go, so none can hoard names, or push another's out.
   static constexpr ptrdiff_t kMostOfTenant = 1000;
 
-  HeldNames(const cluster::Context& context, const cluster::Mirror& mirror, CommitChain& chain);
+  HeldNames(const cluster::Context& context, const cluster::Mirror& mirror, CommitChain& chain,
+            const ClusterState& state, LastingWriter& lasting);
+
+  // With each change that no leader has made: holds are given back to an etcd that has lost them.
+  void follow(const std::string& key);
 
   // Call it before the guest is removed, so that etcd never has the name free.
   void hold(const std::string& name, const Tenant& tenant);
@@ -37,6 +42,8 @@ class HeldNames {
 
   const cluster::Context& context_;
   CommitChain& chain_;
+  const ClusterState& state_;
+  LastingWriter& lasting_;
   std::set<Hold> holds_;
   std::map<std::string, std::set<Hold>::iterator> by_name_;
   RealTime next_sweep_;
