@@ -3,9 +3,10 @@
 import concurrent.futures
 import itertools
 import shutil
+import time
 
 import faults
-from harness import fresh_key, request, wait_until
+from harness import ClusterTest, fresh_key, request, wait_until
 from shops import Shoppers, ShopTest
 
 
@@ -163,6 +164,30 @@ class Archive(ShopTest):
         content[-100] ^= 1  # Parity would mend one.
         module.write_bytes(content)
         self.assertRefused(cluster.run("restore", "shop", "--from-archive", check=False), module.name, "damaged")
+
+
+class Acknowledgements(ClusterTest):
+    def test_those_that_leave_late_beside_an_upload_all_leave(self):
+        cluster = self.start(hosts=3)
+        url = cluster.deploy("shop", "payments", "--archive=all") + "/"
+        transfer = {"from": 1, "to": 2, "amount": 1}
+
+        def pay():
+            return request("POST", url + "transfer", transfer, fresh_key() | {"Prefer": "respond-async"}).status
+
+        with concurrent.futures.ThreadPoolExecutor(64) as pool:
+            for _ in range(12):
+                upload = pool.submit(request, "POST", url + "upload", "x" * (2 << 20))
+                while concurrent.futures.wait([upload], 0.01).not_done:
+                    pool.submit(request, "GET", url + "total")
+                burst = []
+                for turn in range(24):
+                    pool.submit(request, "GET", url + "total")
+                    if turn < 8:
+                        burst.append(pool.submit(pay))
+                    time.sleep(0.01)
+                self.assertLessEqual({each.result() for each in burst}, {202, 503})
+        wait_until("a payment is acknowledged", lambda: pay() == 202)
 
 
 class Stops(ShopTest):

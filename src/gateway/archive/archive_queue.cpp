@@ -20,9 +20,11 @@ void ArchiveQueue::add(VirtualTime due, Output output) {
 
 VirtualTime ArchiveQueue::filter_acknowledgements(VirtualTime due, VirtualTime anchor) {
   if (!feed_ || !feed_->holds_replies()) return anchor;
-  if (pending_.first_to_acknowledge_after(acknowledgements_queued_).value_or(kNever) < anchor) {
-    acknowledgements_queued_ = feed_->last_entry_before(anchor);
-    push({due, acknowledgements_queued_, anchor});
+  if (const Index last = pending_.last_to_acknowledge_before(anchor);
+      last > acknowledgements_queued_) {
+    acknowledgements_queued_ = last;
+    // The feed names a later entry if it has trimmed that one, which is safe only to wait for.
+    push({due, feed_->last_entry_before(anchor), anchor});
   }
   return std::min(anchor, acknowledges_before_);
 }

@@ -162,11 +162,13 @@ class SiblingCalls::SiblingCall {
     }
     const Response& response = answer.reply.response;
     if (response.body == problem::kOlderThanGuest.body) return end_at_a_namesake();
-    if (is_repeat_ && response.body == problem::kKeyTooOld.body)
+    // What is replayed is the callee's reply, even if it passes one of Tercet's errors on.
+    const bool may_be_of_the_repeat = is_repeat_ && !answer.reply.replayed;
+    if (may_be_of_the_repeat && response.body == problem::kKeyTooOld.body)
       return end({.body = "the outcome is unknown: " + callee_ + " no longer has its reply"});
     // A refusal is not recorded under the key, so Tercet's says nothing of an earlier sending. The
     // callee's own shows that none had been carried out, and stands once none can still arrive.
-    if (is_repeat_ && problem::is_refusal(response, callees_format_)) {
+    if (may_be_of_the_repeat && problem::is_refusal(response, callees_format_)) {
       const bool is_callees = !problem::is_tercets_refusal(response);
       if (is_callees) pause_ = std::max(pause_, strays_gone_at_ - owner_.loop_.now());
       if (!is_callees || sent_at_ < strays_gone_at_)

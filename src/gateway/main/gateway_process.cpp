@@ -565,7 +565,8 @@ class GatewayRole final : public node::NodeRole {
   std::unique_ptr<net::SiteCertificates> certificates_;
   std::unique_ptr<ClientThreads> clients_;
   std::optional<net::Poller::StayAwake> vigil_;
-  PassedShare passed_share_{[this] { return clients_->longest_queue(); }};
+  PassedShare passed_share_{
+      [this] { return clients_->longest_queue(&ClientThread::queue_for_core); }};
   std::optional<Relay> relay_;
   std::optional<cluster::GatewayAgent> agent_;
   std::optional<DirectoryAge> directory_age_;

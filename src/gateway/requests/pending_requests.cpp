@@ -335,6 +335,12 @@ std::optional<VirtualTime> PendingRequests::first_to_acknowledge_after(Index bat
   return find(*first)->anchor;
 }
 
+Index PendingRequests::last_to_acknowledge_before(VirtualTime anchor) const {
+  const auto end = std::ranges::partition_point(
+      unacknowledged_, [&](Index batch) { return find(batch)->anchor < anchor; });
+  return end == unacknowledged_.begin() ? 0 : *std::prev(end);
+}
+
 bool PendingRequests::acknowledge_next(
     Index saved, RealTime leave_at, const std::function<void(const trace::Acknowledged&)>& trace) {
   if (unacknowledged_.front() > saved) return false;

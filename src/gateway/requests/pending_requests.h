@@ -80,6 +80,8 @@ class PendingRequests {
 
   // The anchor of the oldest batch after this one whose clients want to hear that it is saved.
   std::optional<VirtualTime> first_to_acknowledge_after(Index batch) const;
+  // The newest such batch with an anchor before this one, or else zero.
+  Index last_to_acknowledge_before(VirtualTime anchor) const;
   // Tells the clients of the oldest such batch, if it is saved, calling `trace` first for each.
   bool acknowledge_next(Index saved, RealTime leave_at,
                         const std::function<void(const trace::Acknowledged&)>& trace);

@@ -15,6 +15,8 @@ namespace {
 // When CPU is short the core thread goes first, since all the others' work passes through it.
 constexpr int kNiceness = 5;
 constexpr Duration kLoadPeriod = 100ms;
+// A queue that the core has caused takes a while to go.
+constexpr Duration kCoreMemory = 2s;
 // So many connections fit the processor's cache, beside what the kernel needs to write to them.
 constexpr size_t kPrefetchedAtOnce = 32;
 
@@ -169,6 +171,7 @@ void ClientThread::measure_load() {
   const bool goes_on = std::exchange(had_request_, false) || free_tickets_.size() < waiters_.size();
   is_busy_ = goes_on && measured_at_ && 2 * (cpu_time_ - before) > now - *measured_at_;
   queue_ = goes_on ? loop_.poller().queue().longest_wait(now) : 0ns;
+  is_held_by_core_ = batcher_.last_rested() > now - kCoreMemory;
   admission_.tidy(now);
   withdraw_abandoned(now);
   // Each time, since another thread may have said otherwise.

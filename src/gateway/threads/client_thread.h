@@ -48,6 +48,9 @@ class ClientThread {
   bool is_busy() const { return is_busy_; }
   // The longest that a request was lately found to wait for its reading.
   Duration queue() const { return queue_; }
+  // The same if the core has lately held this thread up. Otherwise a flood only waits behind
+  // itself.
+  Duration queue_for_core() const { return is_held_by_core_ ? queue() : 0ns; }
 
   // Only from Dependencies::on_accepted.
   void stop_accepting() { server_->set_accepting(false); }
@@ -89,6 +92,7 @@ class ClientThread {
   bool is_crowded_ = false;
   std::atomic<bool> is_busy_ = false;
   std::atomic<Duration> queue_{};
+  std::atomic<bool> is_held_by_core_ = false;
 
   std::thread thread_;
 };

@@ -179,9 +179,10 @@ size_t ClientThreads::threads_in_use() const {
       workers_, [](const Worker& worker) { return worker.thread->counters().connections > 0; });
 }
 
-Duration ClientThreads::longest_queue() const {
+Duration ClientThreads::longest_queue(Duration (ClientThread::*queue)() const) const {
   Duration longest{};
-  for (const Worker& worker : workers_) longest = std::max(longest, worker.thread->queue());
+  for (const Worker& worker : workers_)
+    longest = std::max(longest, std::invoke(queue, *worker.thread));
   return longest;
 }
 

@@ -50,7 +50,7 @@ class ClientThreads {
   http::ServerCounters counters() const;
   // Those that have a connection.
   size_t threads_in_use() const;
-  Duration longest_queue() const;
+  Duration longest_queue(Duration (ClientThread::*queue)() const = &ClientThread::queue) const;
 
  private:
   struct Worker {

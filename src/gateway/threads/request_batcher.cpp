@@ -110,6 +110,7 @@ void RequestBatcher::on_timer() {
   }
   const RealTime tick = tick_.value();
   const bool is_resting = taken_ >= limit_.per_tick();
+  if (is_resting) last_rested_ = loop_.now();
   if (!is_resting && !loop_.has_read_until(tick) && now < *pass_ends_by_)
     return timer_->set(now + 1us);
   pass_ends_by_.reset();

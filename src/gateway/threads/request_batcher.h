@@ -35,6 +35,8 @@ class RequestBatcher {
   bool excepts(net::Party party) const;
   // If so, it counts the request as read. See IntakeLimit.
   bool refuses(GuestId guest);
+  // When it last left requests unread for the core's sake.
+  RealTime last_rested() const { return last_rested_; }
 
  private:
   void count_request(GuestId guest);
@@ -54,6 +56,7 @@ class RequestBatcher {
   IntakeLimit limit_;
   QuietParties quiet_;
   size_t taken_ = 0;  // Since the last pass.
+  RealTime last_rested_ = RealTime::min();
 
   const std::unique_ptr<Timer> timer_;
   std::optional<RealTime> tick_;  // That of the next pass. Empty while the thread is idle.

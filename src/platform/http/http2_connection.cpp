@@ -189,7 +189,7 @@ bool Http2Connection::attend_to(StreamId stream, Exchange& exchange) {
     return false;
   }
   arrival_.time = std::max(arrival_.time, std::min(exchange.arrived, loop_.now()));
-  arrival_.merged = exchange.is_merged && exchange.paced_bytes == 0;
+  arrival_.merged = exchange.is_merged && !exchange.paced.is_large();
   owner_.handle(exchange.request.view(), await_answer(stream, exchange));
   change_request(exchange, [](Http2Request& request) { request.drop(); });
   return true;
@@ -199,20 +199,20 @@ bool Http2Connection::attend_to(StreamId stream, Exchange& exchange) {
 bool Http2Connection::has_its_turn(StreamId stream, Exchange& exchange) {
   if (exchange.turn) return false;
   const size_t size = exchange.request.expected_size();
-  if (size <= exchange.paced_bytes + Server::kUnpacedBytes) return true;
+  if (!exchange.paced.owes_for(size)) return true;
   if (const auto rejection = owner_.screen(exchange.request.view(), size)) {
     refuse(stream, exchange, {rejection->status, rejection->reason}, rejection->headers);
     return false;
   }
   std::optional<Server::Turn> turn =
-      owner_.pace(exchange.request.view(), size - std::exchange(exchange.paced_bytes, size),
+      owner_.pace(exchange.request.view(), exchange.paced.charge(size),
                   {*this, weak_from_this(), static_cast<uint64_t>(stream)});
   if (!turn) {
     refuse(stream, exchange, {429, "Too many large requests are waiting for their turn"},
            "Retry-After: 1\r\n");
     return false;
   }
-  if (turn->at <= loop_.now()) return true;
+  if (!exchange.paced.waits_for(turn->at, loop_.now())) return true;
   exchange.on_turn_wasted = std::move(turn->on_wasted);
   exchange.arrived = turn->at;
   exchange.turn = loop_.make_timer([this, stream, &exchange] {
@@ -415,7 +415,8 @@ ByteView Http2Connection::find_slowness(RealTime now) {
     } else if (exchange.stage == Stage::kAnswered && waited > limits_.reply) {
       return "A reply has been given no window for too long";
     }
-    if (exchange.stage != Stage::kReading || exchange.is_whole || waited <= limits_.request)
+    if (exchange.stage != Stage::kReading || exchange.is_whole ||
+        waited - exchange.paced.waited() <= limits_.request)
       continue;
     if (!exchange.request.has_head()) return "A request's headers have taken too long";
     change_request(exchange, [](Http2Request& request) {

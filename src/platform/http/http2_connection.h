@@ -10,6 +10,7 @@
 #include "platform/http/frame_allowance.h"
 #include "platform/http/http2_request.h"
 #include "platform/http/http2_session.h"
+#include "platform/http/paced_request.h"
 #include "platform/http/stall_watch.h"
 
 namespace tercet::http {
@@ -53,7 +54,7 @@ class Http2Connection final : public Connection,
     Stage stage = Stage::kReading;
     RealTime since;  // It began, or its reply last moved.
     RealTime arrived = RealTime::min();
-    size_t paced_bytes = 0;
+    PacedRequest paced;
     std::unique_ptr<Timer> turn;  // While it waits for that.
     Task on_turn_wasted;          // From then until it is answered.
     Bytes reply;

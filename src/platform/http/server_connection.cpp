@@ -176,19 +176,18 @@ void ServerConnection::take_requests(ByteView& input) {
 bool ServerConnection::may_read_on(size_t in_hand) {
   if (turn_) return false;
   const size_t size = parser_.expected_size(in_hand);
-  if (size <= paced_bytes_ + Server::kUnpacedBytes) return true;
+  if (!paced_.owes_for(size)) return true;
   if (const auto rejection = owner_.screen(request_in_hand(), size)) {
     refuse({rejection->status, rejection->reason}, rejection->headers);
     return false;
   }
-  std::optional<Server::Turn> turn =
-      owner_.pace(request_in_hand(), size - std::exchange(paced_bytes_, size),
-                  {*this, weak_from_this(), requests_taken()});
+  std::optional<Server::Turn> turn = owner_.pace(request_in_hand(), paced_.charge(size),
+                                                 {*this, weak_from_this(), requests_taken()});
   if (!turn) {
     refuse({429, "Too many large requests are waiting for their turn"}, "Retry-After: 1\r\n");
     return false;
   }
-  if (turn->at <= loop_.now()) return true;
+  if (!paced_.waits_for(turn->at, loop_.now())) return true;
   on_turn_wasted_ = std::move(turn->on_wasted);
   arrive_at(turn->at);
   turn_ = loop_.make_timer([this] {
@@ -209,7 +208,7 @@ void ServerConnection::take_request() {
   const Request request = request_in_hand();
   arrival_.opens_connection = requests_taken() == 0;
   owes_continue_ = false;
-  paced_bytes_ = 0;
+  paced_ = {};
   exchanges_.push_back({request.method == "HEAD", parser_.keeps_alive(), parser_.is_version_1_0()});
   if (!parser_.keeps_alive()) phase_ = Phase::kClosing;
 
@@ -369,8 +368,9 @@ bool ServerConnection::is_overdue(RealTime now) {
   const Duration waited = now - waiting_since_;
   if (phase_ == Phase::kLingering) return waited > kLinger;
   if (phase_ == Phase::kOpen && parser_.is_inside_message()) {
-    if (waited > limits_.request && !awaits_answers()) say_too_slow();
-    return waited > limits_.request;
+    const bool is_slow = waited - paced_.waited() > limits_.request;
+    if (is_slow && !awaits_answers()) say_too_slow();
+    return is_slow;
   }
   if (awaits_answers() || backlog > 0) return false;
   return waited > (first_number_ == 0 ? std::min(limits_.request, limits_.idle) : limits_.idle);

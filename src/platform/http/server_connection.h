@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "platform/http/connection.h"
+#include "platform/http/paced_request.h"
 #include "platform/http/parser.h"
 #include "platform/http/small_queue.h"
 #include "platform/http/stall_watch.h"
@@ -96,7 +97,7 @@ class ServerConnection final : public Connection,
   uint64_t written_ = 0;
 
   bool awaits_large_ = false;    // Until all are answered, no later request is read.
-  size_t paced_bytes_ = 0;       // Of the request that is being read.
+  PacedRequest paced_;           // The request that is being read.
   std::unique_ptr<Timer> turn_;  // While that waits.
   Task on_turn_wasted_;          // From then until the next answer.
 

@@ -76,6 +76,17 @@ TEST_F(SiblingCallsTest, ARefusalIsTheResultOnlyIfNoOtherSendingCanHaveArrived) 
   EXPECT_EQ(stamp_of(keys[0]), 1234);
 }
 
+TEST_F(SiblingCallsTest, AReplayedReplyIsTheResultEvenIfItPassesOnOneOfTercetsErrors) {
+  for (const Response& passed_on : {problem::kHalted, problem::kKeyTooOld}) {
+    place();
+    answer({.verdict = gateway::Verdict::kUnknown});
+    answer({.verdict = gateway::Verdict::kReplied,
+            .reply = {.replayed = true, .response = passed_on}});
+    ASSERT_TRUE(result);
+    EXPECT_EQ(std::exchange(result, {}).value().status, passed_on.status);
+  }
+}
+
 TEST_F(SiblingCallsTest, ATimeoutSaysThatNothingWasDoneOnlyIfThatIsKnown) {
   place(20ms);
   answer({.verdict = gateway::Verdict::kRateLimited, .reason = "too fast"});

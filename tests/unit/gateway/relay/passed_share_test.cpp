@@ -33,6 +33,12 @@ TEST_F(PassedShares, AFloodIsCutToWhatOwnClientsGetWhileThoseQueue) {
   EXPECT_EQ(flood_for(1s), 20'000);
 }
 
+TEST_F(PassedShares, AQuietGuestsBurstIsNotRefused) {
+  wait = 100ms;
+  flood_for(1s);
+  for (int each = 0; each < 150; ++each) ASSERT_TRUE(share.admit_passed({4}, now)) << each;
+}
+
 TEST_F(PassedShares, AStallRefusesNothing) {
   wait = 100ms;
   EXPECT_EQ(flood_for(200ms), 4000);

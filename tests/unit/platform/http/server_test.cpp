@@ -109,6 +109,32 @@ TEST_F(ServerTest, NoFormOfLargeRequestEscapesItsTurn) {
   }
 }
 
+TEST_F(ServerTest, AChunkedBodyIsChargedWholeAndWaitsOnlyAFewTimes) {
+  size_t paced = 0;
+  // It would never get past a turn that it should not wait for.
+  size_t keeps_turn_until = 0;
+  pace = [&](const Request&, size_t bytes, const Responder&) {
+    paced += bytes;
+    if (paced <= keeps_turn_until) return loop.now() + 1h;
+    keeps_turn_until = 4 * paced;
+    return loop.now() + 300ms;
+  };
+  serve();
+  client("POST /later HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n100000\r\n" +
+         Bytes(1 << 20, 'x') + "\r\n0\r\n\r\n");
+  ASSERT_TRUE(await_unanswered(1));
+  EXPECT_GE(paced, (1 << 20) - Server::kUnpacedBytes);
+}
+
+TEST_F(ServerTest, TheWaitForATurnIsNotHeldAgainstTheClient) {
+  pace = [&](auto&&...) { return loop.now() + 3s; };
+  Limits limits;
+  limits.request = 1s;
+  serve(limits);
+  client(post(0x3000));
+  EXPECT_TRUE(await_unanswered(1));
+}
+
 TEST_F(ServerTest, ARequestNeverSeemsToHaveArrivedBeforeOneAheadOfItThatHadToWait) {
   serve({.pipeline = 1});
   RawPeer& peer = client(Bytes(kGetLater) + kGet);
