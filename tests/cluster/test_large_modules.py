@@ -21,6 +21,14 @@ class LargeModules(ClusterTest):
         transfer = '{"from":1,"to":2,"amount":3}'
         self.assertEqual(self.cluster.insist("shop", "POST", "/transfer", transfer).json["seq"], 1)
 
+    def test_one_that_is_large_only_by_its_debugging_sections_has_a_fourth_replica(self):
+        self.start(hosts=4)
+        path = self.cluster.folder / "padded.wasm"
+        path.write_bytes(modules.padded(wasm("payments").read_bytes(), 17 << 20))
+        self.cluster.run("deploy", "shop", path)
+        self.assertNotEqual(self.cluster.guest("shop")["standby_state"], "unneeded")
+        wait_until("it has four", lambda: self.cluster.guest("shop")["standby_state"] == "ready")
+
     def test_replicas_share_a_module_which_goes_with_the_last_of_them(self):
         self.start(hosts=5)
         module = self.write_module(1 << 20)

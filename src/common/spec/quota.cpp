@@ -37,7 +37,7 @@ std::span<const QuotaKind> quota_kinds() {
        setting<&GuestSpec::memory_mib>, kMostMib, usual.memory_mib},
       {"--max-data-mib", "MiB of files of all guests", &Quota::max_data_mib, kAllGuests,
        setting<&GuestSpec::data_mib>, kMostMib, usual.data_mib},
-      {"--max-module-mib", "MiB of translated code of all guests", &Quota::max_module_mib,
+      {"--max-module-mib", "MiB of modules of all guests", &Quota::max_module_mib,
        kAllGuests, module_mib, 1024, 64},
       {"--max-fourth-replicas", "guests with four replicas", &Quota::max_fourth_replicas,
        kAllGuests, fourth_replicas, 100, 1},

@@ -129,13 +129,44 @@ void Controller::run_periodic_work(RealTime now) {
   }
 }
 
+// It reads every guest's record.
+bool Controller::do_many_repairs_wait() const {
+  const auto is_down = [&](Role role, const std::string& id) {
+    return detector_.status_of(role, id).liveness == Liveness::kDown;
+  };
+  size_t waiting = 0;
+  for (const Store::Item& item : mirror_.under(keys::kGuests)) {
+    const Result<GuestRecord> guest = parse_record<GuestRecord>(*item.value);
+    if (!guest) continue;
+    const Assignment& assignment = guest->assignment;
+    waiting += assignment.learner || is_down(Role::kGateway, assignment.gateway.value) ||
+               std::ranges::any_of(assignment.seats, [&](const Member& seat) {
+                 return is_down(Role::kHost, seat.host.value);
+               });
+    if (waiting == FailureDetector::kManyLosses) return true;
+  }
+  return false;
+}
+
+// A vanished machine closes no link, so a silent leader is excused only by work that it really has.
+// That is judged once for each pulse, before the hosts on its own machine count as down.
+bool Controller::is_busy(const NodeStatus& incumbent) {
+  const RealTime now = context_.loop.now();
+  if (!detector_.were_many_lost_lately() || incumbent.hung_up) return false;
+  if (now - std::max(incumbent.heard_at, pulse_seen_at_) < timings::kUnheardLeaderTimeout)
+    return true;
+  if (std::exchange(repairs_judged_for_, pulse_seen_at_) != pulse_seen_at_)
+    do_many_repairs_wait_ = do_many_repairs_wait();
+  return do_many_repairs_wait_;
+}
+
 // A leader that is late for want of CPU is left to its pulse, since its work would follow the lead.
-Election::Incumbent Controller::judge_incumbent() const {
+Election::Incumbent Controller::judge_incumbent() {
   const bool is_late = detector_.do_most_find_late(mirror_.get(keys::kLeader).modified);
   const bool is_repairing = detector_.were_many_lost_lately();
   if (const auto incumbent = is_late || is_repairing ? leader() : std::nullopt) {
     const NodeStatus status = detector_.status_of(Role::kController, incumbent->id);
-    if (is_repairing && !status.hung_up) return Election::Incumbent::kBusy;
+    if (is_busy(status)) return Election::Incumbent::kBusy;
     if (is_late && status.load.stalled_at < context_.loop.now() - timings::kStrainMemory)
       return Election::Incumbent::kLateForMost;
   }

@@ -129,7 +129,9 @@ class Controller {
   void follow_format(const Store::Item& item);
   void tick();
   void run_periodic_work(RealTime now);
-  Election::Incumbent judge_incumbent() const;
+  bool do_many_repairs_wait() const;
+  bool is_busy(const NodeStatus& incumbent);
+  Election::Incumbent judge_incumbent();
   void step_down();
   bool is_replaced() const;
   Outcome<> check_leads() const;
@@ -147,6 +149,8 @@ class Controller {
   HouseCheck house_check_ = [](GuestSpec&, const GuestSpec*) { return Outcome<>(); };
   bool is_fit_ = true;
   RealTime pulse_seen_at_;
+  RealTime repairs_judged_for_;  // The pulse that was seen then.
+  bool do_many_repairs_wait_ = false;
   std::map<std::string, std::string> tenants_;  // By the hash of their token.
   Election election_;
   RealTime next_resignation_;

@@ -102,7 +102,8 @@ Result<CheckedModule> try_module(const CheckRequest& request, ByteView origin) {
   spec.program_size += for_waiting_inputs;
   net::allow_more_memory(kReplicasInACheck * replica::address_space_for(spec) + for_waiting_inputs);
   TERCET_TRY(replica::check_fits(**program, spec, origin));
-  return CheckedModule{spec.program_size, replica::key_seed_of_export(origin),
+  // Hosts fetch and keep the whole file, with any debugging sections.
+  return CheckedModule{std::max<uint64_t>(spec.program_size, request.wasm.size()), replica::key_seed_of_export(origin),
                        replica::least_format_for(**program)};
 }
 

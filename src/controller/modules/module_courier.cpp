@@ -281,6 +281,10 @@ std::vector<HostId> ModuleCourier::find_holders(const std::string& hash,
   for (const Guest* guest : own) {
     for (const Member& seat : guest->assignment().seats) add(seat.host, /*even_if_unheard=*/true);
   }
+  // The asker is often there to replace a frozen host, and would lose a quarter of a second on it.
+  std::ranges::stable_partition(holders, [&](const HostId& host) {
+    return !detector_.status_of(Role::kHost, host.value).overdue;
+  });
   return holders;
 }
 

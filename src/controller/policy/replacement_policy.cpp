@@ -235,10 +235,30 @@ bool is_needed_elsewhere(const Observation& seen, const Guest& guest) {
          neediest_seat(seen, guest).need >= Need::kSlow;
 }
 
-// In a storm, a learner that is ready takes a slow seat only to end a pause.
+// In a storm, a learner that is ready takes a slow seat only to end a pause or a drain.
 bool keeps_its_seat_for_now(const Observation& seen, const Guest& guest) {
+  const HostId& seat = guest.assignment().learner->replaces;
   return seen.health.is_storm_raging() && guest.is(GuestState::kServing) &&
-         need_of(seen, guest, guest.assignment().learner->replaces).need == Need::kSlow;
+         need_of(seen, guest, seat).need == Need::kSlow && !seen.draining.contains(seat);
+}
+
+std::optional<HostId> find_draining_seat_for_learner(const Observation& seen, const Guest& guest) {
+  const placement::Place place = *seen.fleet.find(guest.assignment().learner->member.host);
+  for (const Member& seat : guest.assignment().seats) {
+    if (seen.draining.contains(seat.host) &&
+        spreads_after_swap(seen.fleet, seen.replacing(guest, seat.host), place))
+      return seat.host;
+  }
+  return std::nullopt;
+}
+
+// With no other host to try now, a drain would only begin again. On starved machines it would
+// never end.
+bool is_kept_for_a_drain(const Observation& seen, const Guest& guest,
+                         const ReplacementHistory& history, const SeatNeed& served) {
+  return seen.draining.contains(served.seat) && !served.is_urgent() &&
+         seen.health.is_up(guest.assignment().learner->member.host) &&
+         seen.now - history.learner_added_at.value_or(guest.epoch_since) < timings::kCatchUpPatience;
 }
 
 // Its host is alive, and it has not had long. That is reason enough to keep it where another would
@@ -300,9 +320,8 @@ SeatAction decide_with_learner(const Observation& seen, const Guest& guest,
   const SeatNeed served = seat_to_serve(seen, guest);
   const auto [lost, stalled, misplaced] = judge_learner(seen, guest, history, served);
   if (lost || stalled || misplaced) {
-    if (served.need <= Need::kLate || waits_for_the_storm(seen, guest, served))
-      return DropLearner{};
-    if (const auto add = place_learner(seen, guest, served)) {
+    const bool can_wait = served.need <= Need::kLate || waits_for_the_storm(seen, guest, served);
+    if (const auto add = can_wait ? std::nullopt : place_learner(seen, guest, served)) {
       if (!misplaced && history.failed_hosts.contains(add->host) &&
           may_be_only_slow(seen, guest, history)) {
         return decide_race(seen, guest, history);
@@ -310,7 +329,9 @@ SeatAction decide_with_learner(const Observation& seen, const Guest& guest,
       return within_budget(seen, guest, *add, budget);
     }
     // A stalled one is better than none, unless it keeps out a seat whose host is back.
-    if (lost || misplaced || has_vacated_a_host_that_is_back(seen, guest)) return DropLearner{};
+    if (misplaced || has_vacated_a_host_that_is_back(seen, guest)) return DropLearner{};
+    if ((lost || can_wait) && !is_kept_for_a_drain(seen, guest, history, served))
+      return DropLearner{};
   }
   if (served.seat != guest.assignment().learner->replaces) return RetargetLearner{served.seat};
   return decide_race(seen, guest, history);
@@ -354,6 +375,7 @@ SeatAction decide_seats(const Observation& seen, const Guest& guest,
   if (const auto seat = find_seat_to_reinstate(seen, guest)) return Reinstate{*seat};
   if (assignment.fresh) return decide_start(seen, guest);
   if (has_recovered(seen, guest, history)) {
+    if (const auto seat = find_draining_seat_for_learner(seen, guest)) return RetargetLearner{*seat};
     if (!has_proven_its_recovery(seen, guest, history)) return Wait{};
     const bool lacks_a_fourth = needs_four_replicas(guest) && !assignment.has_four_seats();
     return lacks_a_fourth ? SeatAction(KeepAsStandby{}) : DropLearner{};

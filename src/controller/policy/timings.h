@@ -38,7 +38,7 @@ constexpr Duration kResignationGap = 20s;
 // For this long after many nodes were lost, the leader is busy with that. Another would be no less
 // so, and each election makes more work.
 constexpr Duration kMassRepair = 60s;
-// So a leader whose link is still open then has this long for each pulse.
+// So a leader that is still heard, or has many repairs left, then has this long for each pulse.
 constexpr Duration kBusyLeaderTimeout = 5s;
 // Short, since etcd may be electing a leader of its own while guests wait.
 constexpr Duration kEtcdRetry = 50ms;

@@ -131,9 +131,8 @@ void FailureDetector::excuse_common_lag() {
 }
 
 void FailureDetector::count_a_loss(RealTime now) {
-  constexpr size_t kMany = 20;
   losses_.push_back(now);
-  if (losses_.size() < kMany) return;
+  if (losses_.size() < kManyLosses) return;
   if (now - losses_.front() < timings::kSettlingTime)
     mass_repair_until_ = now + timings::kMassRepair;
   losses_.pop_front();

@@ -19,6 +19,8 @@ namespace tercet::controller {
 
 class FailureDetector {
  public:
+  static constexpr size_t kManyLosses = 20;
+
   // Called only during a term, and only of registered processes.
   struct Handler {
     std::function<void(Role, const std::string& id)> on_change;

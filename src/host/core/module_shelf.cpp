@@ -1,6 +1,7 @@
 #include "host/core/module_shelf.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/base/hash.h"
 #include "common/base/large_buffer.h"
@@ -13,6 +14,8 @@ namespace {
 
 constexpr std::string_view kPrefix = "module-";
 constexpr size_t kMaxJobsAheadOfARead = 64;
+// A guest with a larger module has a fourth replica, so no pause waits for that module.
+constexpr uint64_t kMaxBytesOfAShortJob = 16 << 20;
 constexpr size_t kMaxBytesInMemory = 256 << 20;
 constexpr ByteView kWasmMagic("\0asm", 4);
 
@@ -86,13 +89,20 @@ Result<> ModuleShelf::read_disk() {
   const auto names = disk_.list();
   TERCET_TRY(names);
   for (const std::string& name : *names) {
-    if (name.starts_with(kPrefix)) hashes_.insert(name.substr(kPrefix.size()));
+    if (!name.starts_with(kPrefix)) continue;
+    sizes_[name.substr(kPrefix.size())] =
+        disk_.open(name).and_then([](const auto& file) { return file->size(); }).value_or(0);
   }
   return {};
 }
 
+std::vector<std::string> ModuleShelf::hashes() const {
+  const auto all = std::views::keys(sizes_);
+  return {all.begin(), all.end()};
+}
+
 void ModuleShelf::put(const std::string& hash, SharedBytes wasm) {
-  hashes_.insert(hash);
+  const uint64_t size = sizes_[hash] = wasm.size();
   keep_in_memory(hash, wasm);
   const bool is_damaged = damaged_.contains(hash);
   if (!written_.insert(hash).second && !is_damaged) return;
@@ -100,7 +110,7 @@ void ModuleShelf::put(const std::string& hash, SharedBytes wasm) {
     return write_module(disk, hash, std::exchange(wasm, {}).view(), is_damaged).map(nothing);
   };
   const auto write = unsynced_.insert(hash);
-  enqueue({std::move(work), [this, write](const Bytes&) { unsynced_.erase(write); }});
+  enqueue({hash, size, std::move(work), [this, write](const Bytes&) { unsynced_.erase(write); }});
   damaged_.erase(hash);
 }
 
@@ -115,7 +125,7 @@ void ModuleShelf::mend_from_memory(const std::string& hash) {
   const auto found = in_memory_.find(hash);
   if (found == in_memory_.end()) return;
   const SharedBytes wasm = found->second;
-  enqueue({[wasm] { return to_hex(sha256(wasm.view())); },
+  enqueue({hash, wasm.size(), [wasm] { return to_hex(sha256(wasm.view())); },
            [this, hash, wasm](const Bytes& actual) {
              if (actual != hash) in_memory_.erase(hash);
              if (actual == hash && damaged_.contains(hash)) put(hash, wasm);
@@ -124,47 +134,48 @@ void ModuleShelf::mend_from_memory(const std::string& hash) {
 
 void ModuleShelf::when_durable(const std::string& hash, Task done) {
   if (!unsynced_.contains(hash)) return done();
-  enqueue({nothing, [done = std::move(done)](const Bytes&) { done(); }});
+  enqueue({hash, 0, nothing, [done = std::move(done)](const Bytes&) { done(); }});
 }
 
 void ModuleShelf::load(const std::string& hash, std::function<void(SharedBytes)> done) {
-  if (!hashes_.contains(hash)) return done({});
+  if (!sizes_.contains(hash)) return done({});
   const auto work = [&disk = disk_, hash] {
     return disk.open(name_of(hash))
         .map([](const auto& file) { return read_part(*file, 0, UINT64_MAX).value_or(""); })
         .map([&](Bytes wasm) { return to_hex(sha256(wasm)) == hash ? std::move(wasm) : Bytes(); });
   };
-  enqueue({work, [this, hash, done = std::move(done)](Bytes wasm) {
+  enqueue({hash, sizes_.at(hash), work, [this, hash, done = std::move(done)](Bytes wasm) {
              if (wasm.empty()) written_.erase(hash);
              done(SharedBytes(share_large(std::move(wasm))));
            }});
 }
 
 void ModuleShelf::remove_unless(const std::function<bool(const std::string& hash)>& is_needed) {
-  for (auto next = hashes_.begin(); next != hashes_.end();) {
+  for (auto next = sizes_.begin(); next != sizes_.end();) {
     const auto at = next++;
-    if (is_needed(*at)) continue;
-    enqueue({[&disk = disk_, hash = *at] { return remove_from_shelf(disk, hash).map(nothing); }});
-    damaged_.erase(*at);
-    written_.erase(*at);
-    if (auto copy = in_memory_.extract(*at))
+    const std::string hash = at->first;
+    if (is_needed(hash)) continue;
+    enqueue({hash, at->second, [&disk = disk_, hash] { return remove_from_shelf(disk, hash).map(nothing); }});
+    damaged_.erase(hash);
+    written_.erase(hash);
+    if (auto copy = in_memory_.extract(hash))
       free_off_loop(loop_, std::make_shared<SharedBytes>(std::move(copy.mapped())));
-    hashes_.erase(at);
+    sizes_.erase(at);
   }
 }
 
 std::vector<DiskScrubber::Step> ModuleShelf::scrubs(const OnDamage& on_damage) {
   std::vector<DiskScrubber::Step> steps;
-  for (const std::string& hash : hashes_) {
+  for (const std::string& hash : std::views::keys(sizes_)) {
     steps.emplace_back([this, hash, on_damage,
                         scrub = std::make_shared<ModuleScrub>()](const DiskScrubber::Done& done) {
-      if (!hashes_.contains(hash) || damaged_.contains(hash)) return done(0, true);
+      if (!sizes_.contains(hash) || damaged_.contains(hash)) return done(0, true);
       const auto work = [&disk = disk_, hash, scrub] {
         scrub->step(disk, hash);
         return Bytes();
       };
-      enqueue({work, [this, hash, on_damage, scrub, done, before = scrub->read](const Bytes&) {
-                 if (scrub->is_damaged && hashes_.contains(hash)) {
+      enqueue({hash, 0, work, [this, hash, on_damage, scrub, done, before = scrub->read](const Bytes&) {
+                 if (scrub->is_damaged && sizes_.contains(hash)) {
                    on_damage(hash, damaged_[hash]);
                    mend_from_memory(hash);
                  }
@@ -177,27 +188,42 @@ std::vector<DiskScrubber::Step> ModuleShelf::scrubs(const OnDamage& on_damage) {
 
 void ModuleShelf::read(const std::string& hash, uint64_t offset, size_t size,
                        std::function<void(Bytes)> done) {
-  if (!hashes_.contains(hash) || jobs_.size() > kMaxJobsAheadOfARead) return done({});
+  if (!sizes_.contains(hash) || jobs_.size() > kMaxJobsAheadOfARead) return done({});
   const auto work = [&disk = disk_, hash, offset, size] {
     return disk.open(name_of(hash))
         .and_then([&](const auto& file) { return read_part(*file, offset, size); })
         .value_or("");
   };
-  enqueue({work, std::move(done)});
+  enqueue({hash, size, work, std::move(done)});
 }
 
 void ModuleShelf::enqueue(Job job) {
   jobs_.push_back(std::move(job));
-  if (jobs_.size() == 1) run_next();
+  run_what_may_run();
 }
 
-void ModuleShelf::run_next() {
-  offload(loop_, Lane::kBulk, std::move(jobs_.front().work),
-          lifetime_.guard([this](Result<Bytes> result) {
+// One file's jobs run in order, so that a removal cannot overtake a write. A restored state takes
+// seconds, which a neighbour's learner has not got. So one short job may run beside one long one.
+void ModuleShelf::run_what_may_run() {
+  const auto is_long = [](const Job& job) { return job.bytes > kMaxBytesOfAShortJob; };
+  for (const bool of_long : {false, true}) {
+    const auto is_in_the_way = [&](const Job& job) { return job.is_running && is_long(job) == of_long; };
+    if (std::ranges::any_of(jobs_, is_in_the_way)) continue;
+    const auto next = std::ranges::find_if(jobs_, [&](const Job& job) {
+      return is_long(job) == of_long && &*std::ranges::find(jobs_, job.hash, &Job::hash) == &job;
+    });
+    if (next != jobs_.end()) run(next);
+  }
+}
+
+void ModuleShelf::run(std::list<Job>::iterator job) {
+  job->is_running = true;
+  offload(loop_, Lane::kBulk, std::move(job->work),
+          lifetime_.guard([this, job](Result<Bytes> result) {
             if (!result) return on_disk_failure_(result.error());
-            const auto done = std::move(jobs_.front().done);
-            jobs_.pop_front();
-            if (!jobs_.empty()) run_next();
+            const auto done = std::move(job->done);
+            jobs_.erase(job);
+            run_what_may_run();
             if (done) done(std::move(*result));
           }));
 }

@@ -3,8 +3,8 @@
 // controller/modules/module_courier.h.
 #pragma once
 
-#include <deque>
 #include <functional>
+#include <list>
 #include <map>
 #include <set>
 #include <string>
@@ -36,32 +36,36 @@ class ModuleShelf {
   using OnDamage = std::function<void(const std::string& hash, const Lifetime& asker)>;
   std::vector<DiskScrubber::Step> scrubs(const OnDamage& on_damage);
 
-  std::vector<std::string> hashes() const { return {hashes_.begin(), hashes_.end()}; }
+  std::vector<std::string> hashes() const;
   // Gives fewer than `size` bytes at the end, and none if it has none or is busy. Nothing is
   // checked: a module's name is its hash.
   void read(const std::string& hash, uint64_t offset, size_t size, std::function<void(Bytes)> done);
 
  private:
   struct Job {
+    std::string hash;
+    uint64_t bytes = 0;  // About so many are read or written.
     std::function<Result<Bytes>()> work;
     std::function<void(Bytes)> done;
+    bool is_running = false;
   };
 
   void keep_in_memory(const std::string& hash, const SharedBytes& wasm);
   void mend_from_memory(const std::string& hash);
   void enqueue(Job job);
-  void run_next();
+  void run_what_may_run();
+  void run(std::list<Job>::iterator job);
 
   Loop& loop_;
   Disk& disk_;
   const std::function<void(const Error&)> on_disk_failure_;
-  std::set<std::string> hashes_;         // As the disk will be when the jobs are done.
+  std::map<std::string, uint64_t> sizes_;         // As the disk will be when the jobs are done.
   std::set<std::string> written_;        // Those of them that this process has put().
   std::multiset<std::string> unsynced_;  // The writes among the jobs.
   std::map<std::string, Lifetime> damaged_;
   // For when the files of all of a guest's seats rot: a translation cannot be turned back.
   std::map<std::string, SharedBytes> in_memory_;
-  std::deque<Job> jobs_;  // One at a time, so that a removal cannot overtake a write.
+  std::list<Job> jobs_;
   Lifetime lifetime_;
 };
 

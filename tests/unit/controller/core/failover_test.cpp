@@ -34,6 +34,32 @@ TEST_F(Failover, APausedGatewayLosesItsGuestsAndLetsGoWhenItWakes) {
   EXPECT_TRUE(eventually([&] { return gateways.at("g1").guests.empty(); }));
 }
 
+TEST_F(Failover, HostsThatWereLostEarlierDoNotExcuseAFrozenLeader) {
+  for (int n = 100; n < 120; ++n) start_host(fmt::format("h{}", n));
+  wait(3s);
+  for (int n = 100; n < 120; ++n) kill(fmt::format("h{}", n));
+  wait(15s);
+  const std::string frozen = leader_id();
+  controllers.at(frozen).process.loop.pause_for(10s);
+  EXPECT_TRUE(
+      eventually([&] { return controllers.at(other_than(frozen)).controller->leads(); }, 1s));
+}
+
+TEST_F(Failover, ALeaderWithManyHostsToReplaceKeepsItsLeadThroughAStall) {
+  for (int n = 100; n < 160; ++n) start_host(fmt::format("h{}", n));
+  wait(3s);
+  const auto host = [](int n) { return HostId{fmt::format("h{}", n)}; };
+  for (int n = 100; n < 160; n += 3)
+    ASSERT_TRUE(deploy(fmt::format("shop{}", n), {host(n), host(n + 1), host(n + 2)}));
+  swaps_held = true;
+  for (int n = 100; n < 160; n += 3) kill(host(n).value);
+  wait(2s);
+  const std::string busy = leader_id();
+  controllers.at(busy).process.loop.pause_for(3s);
+  EXPECT_FALSE(
+      eventually([&] { return controllers.at(other_than(busy)).controller->leads(); }, 5s));
+}
+
 TEST_F(Failover, ADeafGatewayLosesItsGuestsAboutAsSoonAsASilentOne) {
   wait(3s);
   world.fabric.cut(leader_id(), "g1");

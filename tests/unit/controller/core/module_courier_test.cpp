@@ -91,6 +91,19 @@ TEST_F(ModulesOnHosts, AHostWithNoSeatKeepsItsCopyForAGuestThatIsStartingUnderAN
   EXPECT_FALSE(may_drop("h1", hash, 30s));
 }
 
+TEST_F(ModulesOnHosts, ALearnerDoesNotBeginWithTheFrozenHostThatItReplaces) {
+  start_cluster(4);
+  ASSERT_TRUE(deploy("shop", first_three, wasm));
+  wait(5s);
+  for (const HostId& host : first_three) listen_as(host.value);
+  swaps_held = true;
+  hosts.at("h1").process.loop.pause_for(10s);
+  wait(800ms);
+  hosts.at("h1").slow = true;
+  ASSERT_TRUE(eventually([&] { return !hosts.at("h4").configs.empty(); }));
+  EXPECT_TRUE(fetches_within("h4", 200ms));
+}
+
 TEST_F(ModulesOnHosts, ASilentSeatAndALyingSeatCostLessThanHalfASecond) {
   start_cluster(4);
   ASSERT_TRUE(deploy("shop", first_three, wasm));

@@ -29,6 +29,10 @@ struct Shop : PaperCluster {
   void spend(const ReplacementBudget::Account& account) {
     for (int n = 0; n < ReplacementBudget::kBurst; ++n) budget.charge(account, now);
   }
+  void drain(int number) {
+    draining = {host(number)};
+    history.learner_added_at = now - 3s;
+  }
   void late(int number) {
     guest.report->replicas.push_back({.host = host(number), .state = kVoting, .late = true});
   }
@@ -246,6 +250,17 @@ TEST(ReplacementPolicy, SeesALearnerThroughOrGivesItUp) {
       {"ready, and both need it", "promote",       [](Shop& s) { s.seat(1, kSlow, 1s); s.seat(2, kDown); s.learner(kVoting); s.guest.report->wants_swap = true; }},
       {"it has the last copy", "drop",             [](Shop& s) { s.vacate_h1(); s.learner(kCatchingUp); s.seat(1, kDown); s.seat(2, kCatchingUp); s.seat(3, kCatchingUp); }},
       {"a recovery waits",    "drop",              [](Shop& s) { s.vacate_h1(); s.learner(kCatchingUp); s.guest.report->state = GuestState::kRecovering; }},
+  });
+}
+
+TEST(ReplacementPolicy, ADrainKeepsItsLearnerOnAStarvedMachine) {
+  expect({
+      {"another has recovered", "retarget to h2",  [](Shop& s) { s.drain(2); s.learner(kCatchingUp); s.history.stand_in = s.host(4); }},
+      {"slow to answer",      "wait",              [](Shop& s) { s.drain(1); s.learner(kDown, 1s); s.kill_host(5); }},
+      {"in a storm",          "wait",              [](Shop& s) { s.drain(1); s.storm(); s.learner(kDown, 1s); }},
+      {"ready in a storm",    "promote",           [](Shop& s) { s.drain(1); s.storm(); s.seat(1, kSlow, 1s); s.learner(kVoting); s.guest.report->wants_swap = true; }},
+      {"it never answers",    "drop",              [](Shop& s) { s.drain(1); s.history.learner_added_at = s.now - 15s; s.learner(kDown, 1s); s.kill_host(5); }},
+      {"its host is dead",    "drop",              [](Shop& s) { s.drain(1); s.learner(kDown, 1s); s.kill_host(4); s.kill_host(5); }},
   });
 }
 

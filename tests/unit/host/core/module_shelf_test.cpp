@@ -57,6 +57,20 @@ TEST_F(ModuleShelfTest, ARestoredStateIsOverwrittenBeforeItIsRemoved) {
   EXPECT_EQ(left, Bytes(4, '\0'));
 }
 
+TEST_F(ModuleShelfTest, ASmallModuleWaitsForNoRestoredState) {
+  const SharedBytes state(Bytes(17 << 20, 's'));
+  const std::array names{"a", "b", "c", "d", "e", "f"};
+  for (const char* name : names) shelf.put(name, state);
+  shelf.put("m", SharedBytes("module"));
+  int written_before_the_module = 6;
+  shelf.read("m", 0, 100, [&](const Bytes& bytes) {
+    EXPECT_EQ(bytes, "module");
+    written_before_the_module = static_cast<int>(disk.list().value().size()) - 1;
+  });
+  EXPECT_EQ(read("f", 0, 2), "ss");
+  EXPECT_LT(written_before_the_module, 6);
+}
+
 TEST_F(ModuleShelfTest, AModuleThatIsWantedAgainOutlivesItsRemoval) {
   shelf.put("m", SharedBytes("module"));
   shelf.put("n", SharedBytes("another"));
