@@ -103,8 +103,8 @@ Result<CheckedModule> try_module(const CheckRequest& request, ByteView origin) {
   net::allow_more_memory(kReplicasInACheck * replica::address_space_for(spec) + for_waiting_inputs);
   TERCET_TRY(replica::check_fits(**program, spec, origin));
   // Hosts fetch and keep the whole file, with any debugging sections.
-  return CheckedModule{std::max<uint64_t>(spec.program_size, request.wasm.size()), replica::key_seed_of_export(origin),
-                       replica::least_format_for(**program)};
+  return CheckedModule{std::max<uint64_t>(spec.program_size, request.wasm.size()),
+                       replica::key_seed_of_export(origin), replica::least_format_for(**program)};
 }
 
 // As by an operator, or by the kernel when the machine is out of memory.

@@ -258,7 +258,8 @@ bool is_kept_for_a_drain(const Observation& seen, const Guest& guest,
                          const ReplacementHistory& history, const SeatNeed& served) {
   return seen.draining.contains(served.seat) && !served.is_urgent() &&
          seen.health.is_up(guest.assignment().learner->member.host) &&
-         seen.now - history.learner_added_at.value_or(guest.epoch_since) < timings::kCatchUpPatience;
+         seen.now - history.learner_added_at.value_or(guest.epoch_since) <
+             timings::kCatchUpPatience;
 }
 
 // Its host is alive, and it has not had long. That is reason enough to keep it where another would
@@ -375,7 +376,8 @@ SeatAction decide_seats(const Observation& seen, const Guest& guest,
   if (const auto seat = find_seat_to_reinstate(seen, guest)) return Reinstate{*seat};
   if (assignment.fresh) return decide_start(seen, guest);
   if (has_recovered(seen, guest, history)) {
-    if (const auto seat = find_draining_seat_for_learner(seen, guest)) return RetargetLearner{*seat};
+    if (const auto seat = find_draining_seat_for_learner(seen, guest))
+      return RetargetLearner{*seat};
     if (!has_proven_its_recovery(seen, guest, history)) return Wait{};
     const bool lacks_a_fourth = needs_four_replicas(guest) && !assignment.has_four_seats();
     return lacks_a_fourth ? SeatAction(KeepAsStandby{}) : DropLearner{};

@@ -155,7 +155,8 @@ void ModuleShelf::remove_unless(const std::function<bool(const std::string& hash
     const auto at = next++;
     const std::string hash = at->first;
     if (is_needed(hash)) continue;
-    enqueue({hash, at->second, [&disk = disk_, hash] { return remove_from_shelf(disk, hash).map(nothing); }});
+    enqueue({hash, at->second,
+             [&disk = disk_, hash] { return remove_from_shelf(disk, hash).map(nothing); }});
     damaged_.erase(hash);
     written_.erase(hash);
     if (auto copy = in_memory_.extract(hash))
@@ -174,13 +175,14 @@ std::vector<DiskScrubber::Step> ModuleShelf::scrubs(const OnDamage& on_damage) {
         scrub->step(disk, hash);
         return Bytes();
       };
-      enqueue({hash, 0, work, [this, hash, on_damage, scrub, done, before = scrub->read](const Bytes&) {
-                 if (scrub->is_damaged && sizes_.contains(hash)) {
-                   on_damage(hash, damaged_[hash]);
-                   mend_from_memory(hash);
-                 }
-                 done(scrub->read - before, scrub->is_finished);
-               }});
+      enqueue(
+          {hash, 0, work, [this, hash, on_damage, scrub, done, before = scrub->read](const Bytes&) {
+             if (scrub->is_damaged && sizes_.contains(hash)) {
+               on_damage(hash, damaged_[hash]);
+               mend_from_memory(hash);
+             }
+             done(scrub->read - before, scrub->is_finished);
+           }});
     });
   }
   return steps;
@@ -207,7 +209,9 @@ void ModuleShelf::enqueue(Job job) {
 void ModuleShelf::run_what_may_run() {
   const auto is_long = [](const Job& job) { return job.bytes > kMaxBytesOfAShortJob; };
   for (const bool of_long : {false, true}) {
-    const auto is_in_the_way = [&](const Job& job) { return job.is_running && is_long(job) == of_long; };
+    const auto is_in_the_way = [&](const Job& job) {
+      return job.is_running && is_long(job) == of_long;
+    };
     if (std::ranges::any_of(jobs_, is_in_the_way)) continue;
     const auto next = std::ranges::find_if(jobs_, [&](const Job& job) {
       return is_long(job) == of_long && &*std::ranges::find(jobs_, job.hash, &Job::hash) == &job;

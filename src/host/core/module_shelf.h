@@ -59,9 +59,9 @@ class ModuleShelf {
   Loop& loop_;
   Disk& disk_;
   const std::function<void(const Error&)> on_disk_failure_;
-  std::map<std::string, uint64_t> sizes_;         // As the disk will be when the jobs are done.
-  std::set<std::string> written_;        // Those of them that this process has put().
-  std::multiset<std::string> unsynced_;  // The writes among the jobs.
+  std::map<std::string, uint64_t> sizes_;  // As the disk will be when the jobs are done.
+  std::set<std::string> written_;          // Those of them that this process has put().
+  std::multiset<std::string> unsynced_;    // The writes among the jobs.
   std::map<std::string, Lifetime> damaged_;
   // For when the files of all of a guest's seats rot: a translation cannot be turned back.
   std::map<std::string, SharedBytes> in_memory_;
