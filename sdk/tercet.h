@@ -108,6 +108,10 @@ TERCET_IMPORT(nothing_to_save) void tercet_nothing_to_save(void);
 // follows a reply. An upgrade waits for that as for a request, or is refused.
 TERCET_IMPORT(mark_work) void tercet_mark_work(bool has_work);
 
+// Says whether the program relies on being the only one: it holds a lock in memory across a call,
+// or has a job that its successor would run too. Meanwhile an upgrade does not overlap.
+TERCET_IMPORT(mark_exclusive) void tercet_mark_exclusive(bool is_exclusive);
+
 // For a language's runtime: whether a task that a request or a timer began has yet to end. An
 // upgrade waits for that too. After TERCET_ASK_ME, each TERCET_WORK_QUERY needs a new report.
 typedef enum { TERCET_NO_WORK, TERCET_SOME_WORK, TERCET_ASK_ME } tercet_work_report;

@@ -128,6 +128,12 @@ pub fn mark_work(has_work: bool) {
     unsafe { host::mark_work(has_work.into()) }
 }
 
+/// Says whether the program relies on being the only one: it holds a lock in memory across a call,
+/// or has a job that its successor would run too. Meanwhile an upgrade does not overlap.
+pub fn mark_exclusive(is_exclusive: bool) {
+    unsafe { host::mark_exclusive(is_exclusive.into()) }
+}
+
 /// Ends a save, and does not return. At any other time it does nothing. A program that uses neither
 /// this nor [`ask_to_stop`] has also saved when it next blocks for an event.
 pub fn saved() {
@@ -279,6 +285,7 @@ mod host {
         pub fn ask_to_stop();
         pub fn nothing_to_save();
         pub fn mark_work(has_work: u32);
+        pub fn mark_exclusive(is_exclusive: u32);
         pub fn saved();
         pub fn ready();
         pub fn secret(name: *const u8, name_size: usize, buffer: *mut u8, capacity: usize) -> i32;

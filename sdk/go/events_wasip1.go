@@ -62,7 +62,11 @@ func dispatch(next event) {
 	delete(waiting.calls, next.id)
 	if next.kind == kindTimer {
 		beginServing()
-		go runDueTimer(waiting.timer)
+		handle := waiting.timer
+		go func() {
+			enterWork(0)
+			runDueTimer(handle)
+		}()
 	}
 	waiting.Unlock()
 

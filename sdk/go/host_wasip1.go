@@ -41,6 +41,9 @@ func hostCheckInput() uint32
 //go:wasmimport tercet mark_work
 func hostMarkWork(count uint32)
 
+//go:wasmimport tercet mark_exclusive
+func hostMarkExclusive(isExclusive uint32)
+
 //go:wasmimport tercet report_work
 func hostReportWork(report uint32)
 

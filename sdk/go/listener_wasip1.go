@@ -43,6 +43,7 @@ func (own connection) Read(buffer []byte) (int, error) {
 	size, err := own.TCPConn.Read(buffer)
 	if size > 0 {
 		noteInput()
+		enterWork(0)
 	}
 	return size, err
 }

@@ -63,6 +63,7 @@ func serveConnection(accepted *net.TCPConn, handler http.Handler) {
 
 func exchange(peer socket, first []byte, handler http.Handler) error {
 	noteInput()
+	enterWork(0)
 	request, err := readRequest(first, peer)
 	// The request's bytes have been copied, so their buffer can take the reply.
 	response := newResponseWriter(first)

@@ -74,6 +74,7 @@ func Transact(body func(*Tx) error) (err error) {
 	yieldToResult()
 	store.Lock()
 	store.isOpen.Store(true)
+	onTransaction()
 	markTransaction(reading)
 	store.writes = store.writes[:0]
 	tx := &Tx{}

@@ -67,6 +67,8 @@ func storeScan(writes []byte, from string, buffer []byte) int32 {
 	return give(string(sizes)+first, isFound, buffer)
 }
 
+func onTransaction() {}
+
 func markTransaction(uint32) int32 { return 0 }
 
 func storeCommit(writes []byte) int32 {

@@ -70,7 +70,11 @@ func (transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	if method != http.MethodGet && method != http.MethodHead && (!isSaving.Load() || isJobAmidSave()) {
+	mayWrite := method != http.MethodGet && method != http.MethodHead
+	if mayWrite {
+		defer beginWritingCall().end()
+	}
+	if mayWrite && (!isSaving.Load() || isJobAmidSave()) {
 		unbooked.Store(result, limit)
 		defer unbooked.Delete(result)
 	}

@@ -104,7 +104,7 @@ func hasUnmarkedWork() bool {
 }
 
 func answerWorkQuery(endsItsOwnJobs bool) {
-	if !endsItsOwnJobs && hasUnmarkedWork() {
+	if !endsItsOwnJobs && (hasDelayedWork() || hasUnmarkedWork()) {
 		hostReportWork(someWork)
 	} else {
 		hostReportWork(noWork)

@@ -8,14 +8,19 @@ export const SYNTAX = { target: "es2022", keepNames: true };
 // A pattern must match just once, which ties it to one release.
 const MENDS = [
   // A promise's reaction is work if the code that attached it was, whoever settles the promise: see web/work.js.
-  { file: "quickjs.c", pattern: /\} JSPromiseReactionData;/g, replacement: "bool is_work; $& bool js_is_in_work;" },
-  { file: "quickjs.c", pattern: /handler = resolve_reject\[i\];/g, replacement: "$& rd->is_work = js_is_in_work;" },
-  { file: "quickjs.c", pattern: /args\[3\] = js_bool\(is_reject\);/g, replacement: "args[3] = js_int32(is_reject + 2 * rd->is_work);" },
-  { file: "quickjs.c", pattern: /args\[3\] = js_bool\(i\);/g, replacement: "args[3] = js_int32(i + 2 * rd->is_work);" },
+  // Work goes on from the higher count of the two.
+  { file: "quickjs.c", pattern: /\} JSPromiseReactionData;/g, replacement: "uint8_t origin; $& uint8_t js_origin;" },
+  { file: "quickjs.c", pattern: /handler = resolve_reject\[i\];/g, replacement: "$& rd->origin = js_origin;" },
+  {
+    file: "quickjs.c",
+    pattern: /args\[3\] = js_bool\(is_reject\);/g,
+    replacement: "args[3] = js_int32(is_reject + 2 * (rd->origin ? max_int(rd->origin, js_origin) : 0));",
+  },
+  { file: "quickjs.c", pattern: /args\[3\] = js_bool\(i\);/g, replacement: "args[3] = js_int32(i + 2 * rd->origin);" },
   {
     file: "quickjs.c",
     pattern: /is_reject = JS_ToBool\(ctx, argv\[3\]\);/g,
-    replacement: "is_reject = JS_VALUE_GET_INT(argv[3]) & 1; js_is_in_work = JS_VALUE_GET_INT(argv[3]) & 2;",
+    replacement: "is_reject = JS_VALUE_GET_INT(argv[3]) & 1; js_origin = JS_VALUE_GET_INT(argv[3]) / 2;",
   },
   // In `for (let ...; ...; ...)`, `continue` jumps past the step that gives the next turn its own variables.
   {

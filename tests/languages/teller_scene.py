@@ -6,10 +6,10 @@ from harness import BUILD, ClusterTest, Outside, wait_until
 
 
 class TellerScene(ClusterTest):
-    def serve(self, guest, *flags):
+    def serve(self, guest, *flags, answered_at_once=0):
         self.charges = []
         self.pool = self.enterContext(ThreadPoolExecutor())
-        self.bank = self.enterContext(Outside(is_held=lambda *call: self.charges.append(call) or True))
+        self.bank = self.enterContext(Outside(is_held=lambda *call: self.charges.append(call) or len(self.charges) > answered_at_once))
         self.cluster = self.start(hosts=3)
         self.cluster.run("deploy", "shop", BUILD / f"languages/{guest}.wasm", *["--listen"] * guest.endswith("go"),
                          f"--env=BANK={self.bank.origin}/", "--allow-call", self.bank.origin, *flags)

@@ -118,6 +118,13 @@ class InC(Books, ClusterTest):
 class InRust(Books, ClusterTest):
     LANGUAGE = "rust"
 
+    def test_a_job_that_pays_does_not_run_in_two_programs(self):
+        self.open_shop("--overlap", "--env=PAYS_OUT=1")
+        self.ask("/add", "a")
+        wait_until("the partner is asked", lambda: self.partner.posts)
+        self.assertRefused(self.cluster.run("upgrade", "shop", "--time-limit=1s", "--env=V=2", check=False), "cannot overlap")
+        self.assertEqual(len(self.partner.posts), 1)
+
 
 class InGo(Books, ClusterTest):
     LANGUAGE = "go"

@@ -3,6 +3,7 @@
 import re
 import signal
 import time
+import zlib
 from concurrent.futures import wait
 
 from harness import BUILD, wait_until
@@ -157,9 +158,10 @@ class Tellers(TellerScene):
         self.upgrade_amid_unmarked_work("teller")
 
     def overlap_amid_unmarked_work(self, guest):
-        self.serve(guest, "--overlap", "--env=TICKS=1", "--env=CALLS=1234")
+        self.serve(guest, "--overlap", "--env=TICKS=1", "--env=CALLS=1234567890")
         self.ask("/book")
-        self.ask("/unmarked")
+        for _ in range(10):
+            self.ask("/unmarked")
         charge = self.pool.submit(self.ask, "/charge")
         wait_until("the bank is asked", lambda: self.charges)
         self.upgrade()
@@ -167,13 +169,71 @@ class Tellers(TellerScene):
         self.assertEqual(charge.result().status, 200)
         self.ask("/book")
         self.upgrade("--env=V=3")  # It waits until the first program has ended.
-        self.assertEqual(self.ask("/booked").body, b"+++")
+        self.assertEqual(self.ask("/booked").body, b"+" * 12)
 
     def test_unmarked_work_in_go_outlives_the_requests_of_an_overlap(self):
         self.overlap_amid_unmarked_work("teller-go")
 
     def test_unmarked_work_in_javascript_outlives_the_requests_of_an_overlap(self):
         self.overlap_amid_unmarked_work("teller")
+
+    def test_an_upgrade_waits_for_after_func_and_not_for_a_deadline(self):
+        self.serve("teller-go", "--restart-on-crash")
+        self.ask("/book-after-a-while")
+        self.assertRefused(self.upgrade("--time-limit=1s", check=False), "has yet to end")
+        self.ask("/book")
+        self.upgrade("--time-limit=60s")
+        self.assertEqual(self.ask("/booked").body, b"++")
+
+    def test_a_mutex_that_is_held_across_a_call_holds_through_an_upgrade(self):
+        self.serve("teller-go", "--overlap")
+        self.ask("/book")
+        first = self.pool.submit(self.ask, "/charge-under-a-mutex")
+        wait_until("the bank is asked", lambda: self.charges)
+        self.assertRefused(self.upgrade("--time-limit=1s", check=False), "cannot overlap")
+        self.bank.answering.set()
+        first.result()
+        # Any open request may yet take that mutex.
+        self.bank.answering.clear()
+        self.pool.submit(self.ask, "/charge")
+        wait_until("the bank is asked again", lambda: len(self.charges) == 2)
+        self.assertRefused(self.upgrade("--time-limit=1s", check=False), "cannot overlap")
+        self.bank.answering.set()
+        self.upgrade()
+
+    def test_a_mutex_that_is_released_before_each_call_allows_an_overlap(self):
+        self.serve("teller-go", "--overlap")
+        self.bank.answering.set()
+        self.ask("/charge-after-a-mutex")
+        self.bank.answering.clear()
+        charge = self.pool.submit(self.ask, "/charge-after-a-mutex")
+        wait_until("the bank is asked again", lambda: len(self.charges) == 7)
+        self.upgrade()
+        self.bank.answering.set()
+        self.assertEqual(charge.result().status, 200)
+
+    def upgrade_amid_payouts(self, guest, is_begun_by_request):
+        self.serve(guest, "--overlap", "--restart-on-crash", *["--env=PAYS_OUT=1"] * (not is_begun_by_request), answered_at_once=5)
+        if is_begun_by_request:
+            self.ask("/pay-out")
+        wait_until("the sixth payout is open", lambda: len(self.charges) == 6)
+        self.assertRefused(self.upgrade("--time-limit=1s", check=False), "cannot overlap")
+        self.bank.answering.set()
+        self.upgrade("--time-limit=60s")
+        wait_until("all are booked", lambda: len(self.ask("/booked").body) >= 8)
+        self.assertEqual(len(self.charges), 8)
+
+    def test_a_go_job_that_pays_does_not_run_in_two_programs(self):
+        self.upgrade_amid_payouts("teller-go", is_begun_by_request=False)
+
+    def test_a_javascript_job_that_pays_does_not_run_in_two_programs(self):
+        self.upgrade_amid_payouts("teller", is_begun_by_request=False)
+
+    def test_a_go_job_that_a_request_began_does_not_run_in_two_programs(self):
+        self.upgrade_amid_payouts("teller-go", is_begun_by_request=True)
+
+    def test_a_javascript_job_that_a_request_began_does_not_run_in_two_programs(self):
+        self.upgrade_amid_payouts("teller", is_begun_by_request=True)
 
     def test_a_go_program_with_a_crowd_of_goroutines_outlives_a_refused_upgrade(self):
         self.serve("teller-go")
@@ -205,6 +265,12 @@ class Tellers(TellerScene):
     def test_a_program_with_an_async_timer_does_not_start(self):
         self.serve("teller")
         self.assertRefused(self.upgrade("--env=ASYNC=1", check=False), "as it started")
+
+    def test_go_reads_the_largest_body_whole_in_its_usual_memory(self):
+        self.serve("teller-go")
+        for size in (0, 512, 513, 16 << 20, 16 << 20):
+            body = (b"0123456" * (size // 7 + 1))[:size]
+            self.assertEqual(self.cluster.insist("shop", "POST", "/read-all", body).body, b"%d" % zlib.crc32(body))
 
     def test_go_collects_its_garbage_with_half_its_memory_live(self):
         self.serve("teller-go")

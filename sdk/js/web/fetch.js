@@ -6,7 +6,7 @@ import { internal, native, refusal, unnoted } from "./native.js";
 import { STATUS_TEXTS } from "./status_texts.js";
 import { checkNoTransaction, timerInHand } from "./store.js";
 import { URL } from "./url.js";
-import { beginWait, endWait, refuseUpgradeIfJobCalls } from "./work.js";
+import { beginCall, endCall, enterTask, refuseUpgradeIfJobCalls } from "./work.js";
 
 // The longest that Tercet allows.
 const TIMEOUT_MS = 60_000;
@@ -33,9 +33,10 @@ function call({ method, url, lines, content }, signal, due) {
     if (id < 0) throw refusal("call", id);
     const abort = () => hasTimedOut(signal) || reject(signal.reason);
     signal?.addEventListener("abort", abort);
-    const isWork = beginWait();
+    const origin = beginCall(method);
     openCalls.set(id, (result) => {
-      endWait(isWork);
+      endCall(method, origin);
+      enterTask(origin);
       signal?.removeEventListener("abort", abort);
       if (result.status !== 0) return resolve(result);
       timeOutIfDue(signal);

@@ -8,7 +8,7 @@ import { BAD_HEADERS, internal, native, refusal, unnoted } from "./native.js";
 import { refuseAsync, runDueTimer } from "./store.js";
 import { onTimer, setTimeout } from "./timers.js";
 import { URL } from "./url.js";
-import { enterTask, saving } from "./work.js";
+import { enterTask, NEW_WORK, saving } from "./work.js";
 
 const ownOrigin = `http://${native.guestName}`;
 
@@ -67,7 +67,7 @@ function originOf(headers) {
 const urlOf = (origin, target) => (native.isNormalTarget(target) ? origin + target : new URL(origin + target).href);
 
 function onRequest(id, method, target, headers, body) {
-  enterTask(true);
+  enterTask(NEW_WORK);
   const content = body.byteLength === 0 || method === "GET" || method === "HEAD" ? null : body;
   try {
     const result = handler.fetch(requestOf({ headers, content, method, url: urlOf(originOf(headers), target) }), env, context);
@@ -80,7 +80,7 @@ function onRequest(id, method, target, headers, body) {
 
 async function onSave() {
   saving.hasBegun = true;
-  enterTask(true);
+  enterTask(NEW_WORK);
   try {
     await handler.save?.(env);
     native.saved();
@@ -91,7 +91,7 @@ async function onSave() {
 }
 
 function onStoredTimer() {
-  enterTask(true);
+  enterTask(NEW_WORK);
   try {
     runDueTimer((transaction, timer) => handler.timer(transaction, timer, env, context));
   } catch (error) {

@@ -1,5 +1,6 @@
 // The guest's key-value store, which outlives any crash and any upgrade. See docs/store.md.
 import { reportError } from "./console.js";
+import { onTransaction } from "./exclusive.js";
 import { linesIn, Request } from "./messages.js";
 import { copyOf, isBytes, native } from "./native.js";
 
@@ -100,6 +101,7 @@ export function runDueTimer(handle) {
 export function transact(body) {
   checkNoTransaction();
   refuseAsync(body);
+  onTransaction();
   open = new Transaction();
   try {
     native.storeBegin(open);

@@ -1,8 +1,9 @@
 // Timers on the guest's own clock. Those with one delay fall due in the order in which they were set,
 // so they wait in a list. A binary heap has the first of each list, earliest first.
 import { reportError } from "./console.js";
+import { countReasonNotToOverlap } from "./exclusive.js";
 import { native } from "./native.js";
-import { beginWait, endWait, enterTask, saving } from "./work.js";
+import { beginWait, endWait, enterTask, JOB, saving } from "./work.js";
 
 const heap = [];
 const byId = new Map();
@@ -50,8 +51,10 @@ function dequeue(timer) {
 function add(callback, delay, parameters, repeats, isAwaited = true) {
   if (typeof callback !== "function") throw new TypeError("A timer needs a function");
   delay = delay >= 1 && delay <= 0x7fffffff ? delay | 0 : 1;
-  const isWork = !(repeats && saving.isWished) && beginWait(isAwaited);
-  const timer = { id: ++lastId, due: 0, at: 0, previous: undefined, next: undefined, callback, parameters, delay, repeats, isWork, isAwaited };
+  const origin = repeats && saving.isWished ? JOB : beginWait(isAwaited);
+  const timer = { id: ++lastId, due: 0, at: 0, previous: undefined, next: undefined, callback, parameters, delay, repeats, origin, isAwaited };
+  // It may be a job that a request began, and no count shows what its earlier turns did.
+  if (repeats && origin !== JOB) countReasonNotToOverlap(1);
   byId.set(timer.id, timer);
   enqueue(timer);
   native.wakeAt(heap[0].due);
@@ -67,7 +70,8 @@ export function clearTimeout(id) {
   const timer = byId.get(typeof id === "string" ? Number(id) : id);
   if (!timer) return;
   byId.delete(timer.id);
-  endWait(timer.isWork && timer.isAwaited);
+  if (timer.isAwaited) endWait(timer.origin);
+  if (timer.repeats && timer.origin !== JOB) countReasonNotToOverlap(-1);
   dequeue(timer);
 }
 
@@ -81,7 +85,7 @@ export function onTimer() {
     } else {
       clearTimeout(timer.id);
     }
-    enterTask(timer.isWork);
+    enterTask(timer.origin);
     try {
       timer.callback.apply(undefined, timer.parameters);
     } catch (error) {

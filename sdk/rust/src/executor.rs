@@ -48,8 +48,13 @@ pub fn begin_serving() {
 
 pub fn spawn_detached(task: impl Future<Output = ()> + 'static) {
     let work = IS_SERVING.with(Cell::get).then(Work::begin);
+    let is_of_job = work.is_none() || crate::jobs::is_running();
     let task = async move {
-        task.await;
+        if is_of_job {
+            crate::jobs::Job(Box::pin(task)).await;
+        } else {
+            task.await;
+        }
         drop(work);
     };
     DETACHED.with(|detached| detached.borrow_mut().push(Box::pin(task)));

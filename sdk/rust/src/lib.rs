@@ -18,6 +18,7 @@
 mod allocator;
 pub mod crypto;
 mod executor;
+mod jobs;
 mod message;
 mod raw;
 mod reactor;
@@ -75,7 +76,12 @@ pub fn fetch(request: &Request, timeout: Duration) -> impl Future<Output = Resul
     let headers: Vec<_> = request.headers.iter().collect();
     let started = raw::call(&request.method, &request.target, &headers, &request.body, timeout)
         .map(reactor::Call::new);
-    async move { Ok(started?.await.map_err(Error::NoResponse)?.into()) }
+    let of_job = jobs::OpenCall::begin(&request.method);
+    async move {
+        let result = started?.await;
+        drop(of_job);
+        Ok(result.map_err(Error::NoResponse)?.into())
+    }
 }
 
 /// Unlike `std::thread::sleep`, it lets other requests be served meanwhile.

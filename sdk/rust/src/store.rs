@@ -17,6 +17,7 @@ pub fn transact<T, E: From<StoreError>>(
     body: impl FnOnce(&mut Transaction) -> Result<T, E>,
 ) -> Result<T, E> {
     assert_no_transaction();
+    crate::jobs::on_transaction();
     let mut transaction = Transaction { writes: Vec::new(), write_count: 0 };
     IS_OPEN.with(|is_open| is_open.set(true));
     let result = body(&mut transaction);

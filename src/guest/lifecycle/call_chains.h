@@ -3,8 +3,9 @@
 // The problem: a program replies 202, authorises and then captures, so its later calls must leave.
 // But a job that begins a payout on each result looks the same, and the new program runs it too.
 //
-// So once the old program has no request and no marked work, each chain gets four more links. A
-// further call is given a number but never leaves, as if the program had ended just before it.
+// So once the old program has no request and no work that is known of, each chain gets four more
+// links. A further call is given a number but never leaves, as if the program had ended just before
+// it.
 #pragma once
 
 #include <algorithm>
@@ -27,7 +28,16 @@ class CallChains {
   }
   // What a timeout begins may belong to any chain.
   void on_timeout() { depth_ = deepest_; }
+  // The calls so far were made beside work, or for it.
+  void forget_links() {
+    links_.clear();
+    depth_ = deepest_ = 0;
+  }
 
+  bool has_reached_limit() const {
+    return deepest_ == kMostLinks ||
+           std::ranges::find(links_, kMostLinks, &Link::depth) != links_.end();
+  }
   bool may_go_on() const { return depth_ < kMostLinks; }
   void add_link(uint64_t call) { links_.push_back({call, static_cast<uint8_t>(depth_ + 1)}); }
   void add_unsent(uint64_t call) { unsent_.push_back(call); }

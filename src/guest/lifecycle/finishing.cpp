@@ -83,8 +83,11 @@ std::string Finishing::refusal() const {
   if (has_finished(*this)) return "";
   if (order.is_of_format3()) return Format3Upgrade::kLateFinish;
   const Duration limit = order.limit_or(Supervisor::kFinishLimit);
-  return has_finished_known_work(*this) ? explain_unmarked_work(limit)
-                                        : explain_late_finish(has_open_requests, limit);
+  std::string why = has_finished_known_work(*this) ? explain_unmarked_work(limit)
+                                                   : explain_late_finish(has_open_requests, limit);
+  if (order.upgrade.to.calls.value.overlap && supervisor.process().marks().is_exclusive)
+    why += ". It cannot overlap, since it holds a lock across calls, or has a job that may pay";
+  return why;
 }
 
 }  // namespace tercet::replica

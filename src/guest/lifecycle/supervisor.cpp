@@ -31,11 +31,8 @@ const char* explain_loss_of_memory(const guest::Process& process) {
   return process.has_data() ? kMemoryMightMatter : kMemoryWouldGo;
 }
 
-// The old program may need it for the work that it has begun.
-bool removes_a_secret(const GuestSpec& spec, const Revision& next) {
-  return std::ranges::any_of(spec.secrets.value, [&](const GuestSecret& secret) {
-    return find_secret(next.secrets.value, secret.kind, secret.name) == nullptr;
-  });
+bool has_namesake(const std::vector<GuestSecret>& secrets, const GuestSecret& secret) {
+  return find_secret(secrets, secret.kind, secret.name) != nullptr;
 }
 
 }  // namespace
@@ -470,8 +467,11 @@ void Supervisor::change_settings(VirtualTime at) {
   if (!plain_.replay_settings.value)
     plain_.replay_settings.value = {spec_.memory_mib, spec_.data_mib, spec_.format, spec_.secrets};
   plain_.revision = plain_.order->upgrade.to;
+  if (draining()) {
+    take_removed_secrets_from_old_program();
+    give_old_program_new_secrets();
+  }
   spec_ = next;
-  if (draining()) give_old_program_new_secrets();
   set_speed();
   note_interruption();
   end_upgrade(at);
@@ -488,7 +488,7 @@ void Supervisor::refuse_upgrade(std::string why, VirtualTime at) {
 bool Supervisor::may_overlap() const {
   const UpgradeTerms& terms = plain_.order->terms();
   if (format_rules::upgrades_without_guessing(effects_.format()) &&
-      (hides_its_transactions(*process_) || removes_a_secret(spec_, plain_.order->upgrade.to))) {
+      (hides_its_transactions(*process_) || process_->marks().is_exclusive)) {
     return false;
   }
   return format_rules::drains_old_programs(spec_.format) && !plain_.order->is_of_format3() &&
@@ -726,10 +726,32 @@ void Supervisor::begin_draining() {
   give_old_program_new_secrets();
 }
 
+// It keeps those that were removed as it was replaced: the work that it has begun may need them.
 void Supervisor::give_old_program_new_secrets() {
   if (!format_rules::upgrades_without_guessing(effects_.format())) return;
-  draining()->revision.secrets = plain_.order->upgrade.to.secrets;
-  other_process_->set_secrets(draining()->revision.secrets.value);
+  std::vector<GuestSecret>& secrets = draining()->revision.secrets.value;
+  for (GuestSecret& had : std::exchange(secrets, plain_.order->upgrade.to.secrets.value)) {
+    if (!has_namesake(secrets, had)) secrets.push_back(std::move(had));
+  }
+  other_process_->set_secrets(secrets);
+}
+
+// Requires: `spec_` is still that from before the order.
+void Supervisor::take_removed_secrets_from_old_program() {
+  if (!format_rules::upgrades_without_guessing(effects_.format())) return;
+  std::erase_if(draining()->revision.secrets.value, [&](const GuestSecret& secret) {
+    return has_namesake(spec_.secrets.value, secret) &&
+           !has_namesake(plain_.order->upgrade.to.secrets.value, secret);
+  });
+}
+
+// An answer is dear, so it is asked for only before the program would be ended or a call withheld.
+bool Supervisor::must_ask_old_program() const {
+  const Draining& old = *draining();
+  const guest::ProgramMarks& marks = process_->marks();
+  return marks.unmarked_work.must_ask() && !marks.has_work &&
+         !effects_.has_request_through(old.last_request) &&
+         (!old.awaits_results() || old.chains.value.has_reached_limit());
 }
 
 // A request that has stopped only to poll may yet crash, and the old program's turn would make that
@@ -782,11 +804,11 @@ void Supervisor::step_draining(VirtualTime time, VirtualTime horizon, uint64_t l
     process_->wake(std::move(old.results.front()));
     old.results.pop_front();
   } else if (is_between_transactions(*process_)) {
-    if (process_->marks().unmarked_work.must_ask() && !old.awaits_results() &&
-        !process_->marks().has_work && !effects_.has_request_through(old.last_request)) {
+    if (must_ask_old_program()) {
       old.chains.value.on_timeout();
       return process_->wake(guest::GuestEvent::work_query());
     }
+    if (process_->marks().unmarked_work.is_certain()) old.chains.value.forget_links();
     old.wakes_at = process_->deadline_as_uptime();
     return change_turn(Stage::kServing);
   } else if (process_->phase() != Phase::kHalted) {

@@ -278,6 +278,8 @@ class Supervisor {
   Result<> open_draining(ByteView saved);
   void begin_draining();
   void give_old_program_new_secrets();
+  void take_removed_secrets_from_old_program();
+  bool must_ask_old_program() const;
   void change_turn(Stage stage);
   VirtualTime end_of_turn() const;
   void step_draining(VirtualTime time, VirtualTime horizon, uint64_t limit);

@@ -83,9 +83,10 @@ struct ProgramMarks {
   bool lacks_memory = false;  // A memory.grow has been refused since it took its last event.
   files::LastRoom last_room;
   UnmarkedWork unmarked_work;
+  bool is_exclusive = false;  // It has a lock or a job, so no other program may run beside it.
 
   bool operator==(const ProgramMarks&) const = default;
-  TERCET_FIELDS(transaction, has_work, lacks_memory, last_room, unmarked_work)
+  TERCET_FIELDS(transaction, has_work, lacks_memory, last_room, unmarked_work, is_exclusive)
 };
 
 struct ProcessContext {

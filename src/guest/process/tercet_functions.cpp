@@ -170,6 +170,8 @@ Value call(ProcessContext& context, Arguments arguments) {
     context.reserve.on_call(*context.files, result);
     context.apply_reserve();
   }
+  if (!context.server && format_rules::upgrades_without_guessing(context.format))
+    context.marks.unmarked_work.on_call();
   charge_for_checking(context, call.request.target.size() + call.request.headers.size());
   return result;
 }
@@ -194,6 +196,11 @@ Value nothing_to_save(ProcessContext& context, Arguments) {
 Value mark_work(ProcessContext& context, Arguments arguments) {
   context.marks.has_work = arguments[0] != 0;
   context.marks.unmarked_work.ignore_timeouts();
+  return 0;
+}
+
+Value mark_exclusive(ProcessContext& context, Arguments arguments) {
+  context.marks.is_exclusive = arguments[0] != 0;
   return 0;
 }
 
@@ -248,6 +255,7 @@ constexpr HostFunction kTercetFunctions[] = {
     {"ready", "", "", ready, Format::kFourth},
     {"check_input", "", "i", check_input, Format::kFourth},
     {"mark_work", "i", "", mark_work, Format::kFifth},
+    {"mark_exclusive", "i", "", mark_exclusive, Format::kFifth},
     {"report_work", "i", "", report_work, Format::kFifth},
     {"memory_mib", "", "i", memory_mib, Format::kFifth},
     {"secret", "iiii", "i", read_secret, Format::kFourth},

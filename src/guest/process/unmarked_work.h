@@ -6,6 +6,7 @@
 // So the program's runtime says which it is. One that cannot keep count, as Go's, is asked by an
 // event, and its answer holds until it next wakes. A program on the bare interface has no runtime:
 // if it began by waiting with no timeout, it has no ticker, and so any later timeout is for work.
+// If it had made no call by then, it has no job at all.
 #pragma once
 
 #include <cstdint>
@@ -18,6 +19,11 @@ class UnmarkedWork {
  public:
   bool may_exist() const { return state_ != State::kNone; }
   bool must_ask() const { return state_ == State::kUnknown; }
+  bool has_no_jobs() const { return source_ == Source::kTimeouts && !has_called_at_start_; }
+  // Whether there is some that cannot be a job's pause between two calls.
+  bool is_certain() const {
+    return state_ == State::kSome && (source_ != Source::kTimeouts || has_no_jobs());
+  }
 
   // `report` is a tercet_work_report.
   void on_report(uint64_t report) {
@@ -33,13 +39,14 @@ class UnmarkedWork {
     if (source_ == Source::kUnseen) source_ = has_timeout ? Source::kReports : Source::kTimeouts;
     if (source_ == Source::kTimeouts) state_ = has_timeout ? State::kSome : State::kNone;
   }
+  void on_call() { has_called_at_start_ |= source_ == Source::kUnseen; }
   void on_waking() {
     if (source_ == Source::kAnswers) state_ = State::kUnknown;
   }
   void on_asked() { state_ = State::kSome; }
 
   bool operator==(const UnmarkedWork&) const = default;
-  TERCET_FIELDS(source_, state_)
+  TERCET_FIELDS(source_, state_, has_called_at_start_)
 
  private:
   enum class Source : uint8_t { kUnseen, kTimeouts, kReports, kAnswers };
@@ -47,6 +54,7 @@ class UnmarkedWork {
 
   Source source_ = Source::kUnseen;
   State state_ = State::kNone;
+  bool has_called_at_start_ = false;
 };
 
 }  // namespace tercet::guest

@@ -32,6 +32,13 @@ async function unmarked(bank) {
   book();
 }
 
+const charge = () => fetch(process.env.BANK, { method: "POST" });
+
+async function payOut() {
+  while ((isOpen() ?? "").length < 8) await sleep(1).then(charge).then(book);
+}
+if (process.env.PAYS_OUT) payOut();
+
 function saveSlowly() {
   isSaving = true;
   return sleep(1000);
@@ -71,6 +78,7 @@ export default {
     if (request.url.endsWith("/book")) book();
     if (request.url.endsWith("/later")) context.waitUntil(bookOnceOpen());
     if (request.url.endsWith("/unmarked")) unmarked(env.BANK);
+    if (request.url.endsWith("/pay-out")) payOut();
     if (request.url.includes("/timer/")) transact((tx) => tx.setTimer(request.url.split("/").pop(), 0));
     return new Response(isOpen());
   },

@@ -2,7 +2,10 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"hash/crc32"
+	"io"
 	"log"
 	"net/http"
 	"os"
@@ -14,10 +17,46 @@ import (
 )
 
 var (
-	rates   sync.Mutex
+	rates = make(unseenLock, 1)
+	orders sync.Mutex
 	table   [][]byte
 	garbage []byte
+	neverCalled context.CancelFunc
 )
+
+// The SDK knows only of those of package sync.
+type unseenLock chan bool
+
+func (lock unseenLock) Lock()   { lock <- true }
+func (lock unseenLock) Unlock() { <-lock }
+
+func chargeOnce(lock sync.Locker) {
+	log.Print("ordered")
+	lock.Lock()
+	defer lock.Unlock()
+	if len(booked()) < 2 {
+		charge()
+		book(nothing)
+	}
+}
+
+func payOut() {
+	for len(booked()) < 8 {
+		charge()
+		book(nothing)
+	}
+}
+
+func bookOnceOpen() {
+	var timer *time.Timer
+	timer = time.AfterFunc(20*time.Millisecond, func() {
+		if len(booked()) == 0 {
+			timer.Reset(20 * time.Millisecond)
+		} else {
+			time.AfterFunc(time.Second, func() { book(nothing) })
+		}
+	})
+}
 
 func charge() error {
 	_, err := http.Post(os.Getenv("BANK"), "", nil)
@@ -83,15 +122,22 @@ func route(reply http.ResponseWriter, request *http.Request) {
 	case "/charge":
 		charge()
 	case "/charge-once":
-		log.Print("ordered")
-		rates.Lock()
-		defer rates.Unlock()
-		if len(booked()) < 2 {
+		chargeOnce(rates)
+	case "/charge-under-a-mutex":
+		chargeOnce(&orders)
+	case "/charge-after-a-mutex":
+		orders.Lock()
+		book(nothing)
+		orders.Unlock()
+		for range 6 {
 			charge()
-			book(nothing)
 		}
+	case "/pay-out":
+		go payOut()
 	case "/book-after-a-while":
-		time.AfterFunc(10*time.Second, func() { book(nothing) })
+		time.AfterFunc(time.Hour, func() {}).Stop()
+		_, neverCalled = context.WithTimeout(context.Background(), time.Hour)
+		bookOnceOpen()
 	case "/unmarked":
 		go func() {
 			for len(booked()) < 2 {
@@ -129,6 +175,9 @@ func route(reply http.ResponseWriter, request *http.Request) {
 		}
 		token, _ := tercet.Secret("token")
 		reply.Write(token)
+	case "/read-all":
+		body, _ := io.ReadAll(request.Body)
+		fmt.Fprint(reply, crc32.ChecksumIEEE(body))
 	case "/log":
 		os.WriteFile("/data/log", []byte("a line"), 0o600)
 	case "/keep":
@@ -159,6 +208,10 @@ func main() {
 			}
 		}()
 	}
+	if os.Getenv("PAYS_OUT") != "" {
+		go payOut()
+	}
+	time.AfterFunc(time.Hour, func() {})
 	listener, _ := tercet.Listen()
 	log.Fatal(http.Serve(listener, http.HandlerFunc(route)))
 }

@@ -123,14 +123,49 @@ TEST(DrainingProgram, DoesNotTakeTheCallsOfAForcedSuccessorsStartWithIt) {
   EXPECT_EQ(shop.calls(), 2);
 }
 
-TEST(FinishingProgram, KeepsASecretThatItsSuccessorLacks) {
-  GuestSpec spec = Jobber::spec({}, true);
-  spec.secrets.value.push_back({GuestSecret::Kind::kForProgram, "token", "old"});
+TEST(DrainingProgram, KeepsASecretThatItsSuccessorLacksButNotOneThatIsRemovedLater) {
+  GuestSpec spec = Jobber::spec({"TELLS=1"}, true);
+  spec.secrets.value = {{GuestSecret::Kind::kForProgram, "a", "1"},
+                        {GuestSecret::Kind::kForProgram, "b", "2"}};
   Jobber shop(spec);
-  shop.ask({"/chain", "3"});
+  shop.ask({"/chain", "1"});
+  shop.ask({"/chain", "1"});
+  spec.secrets.value.pop_back();
+  EXPECT_EQ(shop.upgrade(spec), "");
+  shop.restore();
+  shop.answer_for(1s, /*but_for=*/2);
+  EXPECT_THAT(shop.log(), HasSubstr("has taken over.]\na=1 b=2\n"));
+  spec.secrets.value.clear();
+  shop.set_terms({.keeps_running = true});
+  EXPECT_EQ(shop.upgrade(spec), "");
+  shop.deliver(CallResult{2, {200}});
+  shop.run_for(1s);
+  EXPECT_THAT(shop.log(), HasSubstr("a=- b=2\n"));
+}
+
+TEST(DrainingProgram, MakesEveryCallThatFollowsATimeoutUnlessItBeganWithAJob) {
+  for (const bool has_job : {false, true}) {
+    Jobber shop(Jobber::spec({has_job ? "GREETS=1" : "BARE=1"}, true));
+    shop.ask({"/chain", "1"});
+    shop.ask({"/drip", "10"});
+    EXPECT_EQ(shop.upgrade(Jobber::spec({}, true)), "");
+    const size_t before = shop.calls();
+    shop.answer_for(20s);
+    EXPECT_EQ(shop.calls(), has_job ? before + 4 : 11);
+  }
+}
+
+TEST(ExclusiveProgram, OverlapsOnlyOnceItHasLetGo) {
+  Jobber shop(Jobber::spec({"RUNTIME=1"}, true));
+  shop.ask({"/put"});
+  shop.ask({"/lock"});
+  shop.ask({"/chain", "1"});
+  shop.ask({"/chain", "1"});
+  shop.restore();
+  EXPECT_THAT(shop.upgrade(Jobber::spec({}, true)), HasSubstr("cannot overlap"));
   shop.order_upgrade(Jobber::spec({}, true), shop.now());
-  shop.answer_for(1s);
-  EXPECT_THAT(shop.log(), HasSubstr("booked\n[tercet: upgrade 1 has taken over"));
+  shop.answer_for(1s, /*but_for=*/2);
+  EXPECT_THAT(shop.log(), HasSubstr("booked\n[tercet: upgrade 2 has taken over"));
 }
 
 GuestSpec with_small_store() {

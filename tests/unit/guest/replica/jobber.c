@@ -6,10 +6,11 @@
 //   /fill     fills the store                     /send     calls, though the store be full
 //   /record   adds 20 kB to it                    /ask N    replies after a chain, and makes 3 more
 //   /charge   calls and adds that, or logs "no room"
-//   /doze     sleeps for 10 ms
+//   /doze     sleeps for 10 ms                    /drip N   calls after each of N idle seconds
+//   /lock     is exclusive until a chain ends
 //
 // With RUNTIME it says that it has nothing to save, and with SAVES it asks to stop, as the SDKs do.
-// With GREETS it calls as it starts.
+// With GREETS=N it begins a chain as it starts. With TELLS it logs two secrets before "booked".
 // With LOOKS it looks for a timer each millisecond, and with DEAF never.
 #include <time.h>
 
@@ -20,6 +21,7 @@ static void* volatile kept;
 static int64_t nap = TERCET_FOREVER;
 static bool is_charge[1 << 16];
 static uint64_t asker;
+static long drips;
 
 static int64_t call_bank(const char* headers) {
   return tercet_call(TERCET_TEXT("POST"), TERCET_TEXT("http://bank/"), tercet_string(headers),
@@ -34,13 +36,25 @@ static bool add_record(void) {
   return tercet_commit() == 0;
 }
 
+static char secret_letter(const char* name) {
+  char letter = '-';
+  tercet_secret(name, &letter, 1);
+  return letter;
+}
+
+static void end_chain(void) {
+  if (getenv("TELLS")) dprintf(1, "a=%c b=%c\n", secret_letter("a"), secret_letter("b"));
+  dprintf(1, "booked\n");
+  tercet_mark_exclusive(false);
+}
+
 static void go_on(long links) {
   if (links == 0 && asker) {
     tercet_reply(asker, 200, TERCET_TEXT(""), TERCET_TEXT(""));
     asker = 0;
     links = 3;
   }
-  if (links == 0) return (void)dprintf(1, "booked\n");
+  if (links == 0) return end_chain();
   const int64_t call = call_bank("");
   if (call < 0) abort();
   links_left[call] = links;
@@ -59,6 +73,8 @@ static void serve(const tercet_event* request) {
     return go_on(number);
   }
   if (tercet_equals(request->target, "/nap")) nap = number * 1000000000LL;
+  if (tercet_equals(request->target, "/drip")) drips = number;
+  if (tercet_equals(request->target, "/lock")) tercet_mark_exclusive(true);
   if (tercet_equals(request->target, "/send")) call_bank("Tercet-Needs-No-Room: true\r\n");
   if (tercet_equals(request->target, "/charge")) {
     const int64_t call = call_bank("");
@@ -85,14 +101,15 @@ static void take_result(int64_t call) {
 }
 
 int main(void) {
-  if (getenv("GREETS")) go_on(1);
+  if (getenv("GREETS")) go_on(strtol(getenv("GREETS"), NULL, 10));
   if (getenv("RUNTIME")) tercet_nothing_to_save();
   if (getenv("SAVES")) tercet_ask_to_stop();
   if (!getenv("DEAF")) tercet_watch_timers();
   for (tercet_event event;;) {
+    if (drips > 0) nap = 1000000000;
     if (!tercet_next(&event, getenv("LOOKS") ? 1000000 : nap)) {
       event.kind = TERCET_TIMER;
-      if (nap != TERCET_FOREVER) go_on(0);
+      if (nap != TERCET_FOREVER) go_on(drips > 0 && drips--);
       nap = TERCET_FOREVER;
     }
     if (event.kind == TERCET_SAVE) return 0;
