@@ -18,10 +18,9 @@ So a wrong verdict on a lazy ticker costs a refusal that says why, where the opp
 - Go has no hook for that. Counting goroutines would miss one that begins as another ends, so the SDK reads a dump of all stacks. That is too dear for each request, and its watchdog may sleep for a second. So the host asks, by an event.
 - C has no runtime. A program whose first wait had no timeout has no ticker.
 
-Still unseen are Go's `time.AfterFunc`, and work that is queued in memory for a job of the start. Two more bugs stay because the host cannot see what memory means:
+Still unseen is work that is queued in memory for a job of the start. Two more bugs stay, whole or in part, because the host cannot see what memory means:
 
-- **A lock across a call, or a job, under `--overlap`** (K30). The new program could honour a lock only by waiting, which is an upgrade without overlap, and now the default. Three mends were reasoned, and none built.
-  Holding the new program's call is too late, since it has decided to charge. Refusing a call that equals an open one of the old program would fail honest twins, and miss any with a nonce. Counting held mutexes in Go's overlay would miss a map of open orders, and a lock that is taken later.
+- **[A lock across a call, or a job, under `--overlap`](locks-and-jobs-in-an-overlap.md)** (K30).
 - **A late crash halts a server** (`late-crash-halts-a-stock-go-server`). Restarting by default would silently empty a ledger in memory. Demanding a choice would fail every deployment that follows the earlier manual. The manual now shows the flag.
 
-`tests/languages/test_open_engine.py` shows all three.
+`tests/languages/test_open_engine.py` shows both.

@@ -12,4 +12,4 @@ Found by: a model's outside check of a tenant's work with the SDKs, at 7e8ce1c3.
 
 **Test.** `test_a_request_that_only_sleeps_goes_on_beside_the_new_program_with_its_secrets`
 
-**Cost.** A removed secret is gone for the old program too. It needs format 5.
+**Cost.** A secret that is removed after the upgrade is gone for the old program too. It needs format 5.

@@ -8,8 +8,8 @@ Found by: a model's reading of the code.
 
 **Cause.** `may_overlap` looked only at the old program.
 
-**Mend.** The first does not overlap. The second is undone as the module starts, and names `--no-overlap`.
+**Mend.** The old program keeps a secret that its own upgrade removes. At first such an upgrade did not overlap, which broke P94. The second is undone as the module starts, and names `--no-overlap`.
 
-**Test.** `FinishingProgram.KeepsASecretThatItsSuccessorLacks`. The second has none.
+**Test.** `DrainingProgram.KeepsASecretThatItsSuccessorLacksButNotOneThatIsRemovedLater`. The second has none.
 
-**Cost.** Such upgrades hold requests while calls are open.
+**Cost.** The old program can read that secret for up to 120 s. Upgrades of the second kind hold requests while calls are open.

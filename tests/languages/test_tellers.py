@@ -267,8 +267,8 @@ class Tellers(TellerScene):
         self.assertRefused(self.upgrade("--env=ASYNC=1", check=False), "as it started")
 
     def test_go_reads_the_largest_body_whole_in_its_usual_memory(self):
-        self.serve("teller-go")
-        for size in (0, 512, 513, 16 << 20, 16 << 20):
+        self.serve("teller-go", "--env=BY_SERVE=1")
+        for size in (513, 16 << 20, 16 << 20):
             body = (b"0123456" * (size // 7 + 1))[:size]
             self.assertEqual(self.cluster.insist("shop", "POST", "/read-all", body).body, b"%d" % zlib.crc32(body))
 

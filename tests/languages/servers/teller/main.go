@@ -17,10 +17,10 @@ import (
 )
 
 var (
-	rates = make(unseenLock, 1)
-	orders sync.Mutex
-	table   [][]byte
-	garbage []byte
+	rates       = make(unseenLock, 1)
+	orders      sync.Mutex
+	table       [][]byte
+	garbage     []byte
 	neverCalled context.CancelFunc
 )
 
@@ -212,6 +212,9 @@ func main() {
 		go payOut()
 	}
 	time.AfterFunc(time.Hour, func() {})
+	if os.Getenv("BY_SERVE") != "" {
+		log.Fatal(tercet.Serve(http.HandlerFunc(route)))
+	}
 	listener, _ := tercet.Listen()
 	log.Fatal(http.Serve(listener, http.HandlerFunc(route)))
 }
