@@ -8,8 +8,8 @@ Found by: a model's check of the operator's tools.
 
 **Cause.** While a rebuild was open and no guest listed, the format was kept at 3 for old hosts that might yet join.
 
-**Mend.** That ends with the first round that judges a guest in earnest, as it did if one came back.
+**Mend.** It is kept at the newest format that any guest's sealed settings show. That leaves a cluster whose guests all still have settings of format 3: there, `tercet discard` them and rebuild once more.
 
 **Test.** `test_the_archive_restores_a_guest_after_a_rebuild_has_refused_all`
 
-**Cost.** A host of an old release that joins only after such a round, when no other is old, must be upgraded first.
+**Cost.** None.

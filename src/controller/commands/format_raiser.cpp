@@ -17,7 +17,8 @@ FormatRaiser::FormatRaiser(const Context& context, const Mirror& mirror, Cluster
 void FormatRaiser::tick() {
   if (may_await_old_hosts()) {
     // A new host may have joined first. No guest has used what it raised the format to.
-    if (state_.format() > kOldestFormat && rebuilder_.is_open()) state_.set_format(kOldestFormat);
+    const Format safe = std::min(rebuilder_.proven_format(), Format{context_.formats.newest});
+    if (state_.format() != safe && rebuilder_.is_open()) state_.set_format(safe);
     return;
   }
   if (context_.loop.now() >= next_look_) raise_now();
@@ -28,8 +29,7 @@ void FormatRaiser::tick() {
 // The hosts that have the guests then register only in a rebuild, and a newer format than they know
 // would shut them out of it.
 bool FormatRaiser::may_await_old_hosts() const {
-  if (!state_.guests().empty() || rebuilder_.are_all_listed() || rebuilder_.has_judged_a_guest())
-    return false;
+  if (!state_.guests().empty() || rebuilder_.are_all_listed()) return false;
   return state_.hosts().empty() || rebuilder_.is_open();
 }
 

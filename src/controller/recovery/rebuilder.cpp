@@ -159,6 +159,7 @@ void Rebuilder::weigh(Round& round) {
     }
     if (!testimony.is_proven) continue;
     const GuestSpec& spec = newest_config(testimony.holdings).spec;
+    proven_format_ = std::max(proven_format_, spec.format);
     round.namesakes[spec.name].push_back({guest, spec.born});
   }
 }
@@ -204,7 +205,6 @@ void Rebuilder::conclude(Round round) {
     if (revived && revivals.at(verdict.guest).spec.caller_token_hash == kClosedToCallers)
       verdict.reason = "it is closed to all callers, until `tercet caller-token` gives it a token";
   }
-  has_judged_a_guest_ |= may_write && !report.guests.empty();
   const auto is_back = [](const RebuildVerdict& guest) { return guest.kind == Verdict::kRebuilt; };
   if (may_write && std::ranges::all_of(report.guests, is_back)) declare_all_listed();
   parts_.chain.when_committed([done = std::move(round.done), report](const Outcome<>& committed) {

@@ -59,8 +59,8 @@ class Rebuilder {
   // Hosts may join with the disks that they have.
   bool is_open() const { return open_until_.has_value(); }
   bool are_all_listed() const { return are_all_listed_; }
-  // In a round that was no dry run. If all were refused, restores come next.
-  bool has_judged_a_guest() const { return has_judged_a_guest_; }
+  // The newest in any guest's sealed settings. Every node knew it before etcd was lost.
+  Format proven_format() const { return proven_format_; }
 
  private:
   struct Round {
@@ -102,7 +102,7 @@ class Rebuilder {
   std::optional<RealTime> open_until_;  // While etcd has keys::kRebuilding.
   RealTime under_way_until_ = RealTime::min();
   bool has_been_open_ = false;
-  bool has_judged_a_guest_ = false;
+  Format proven_format_ = kOldestFormat;
   bool are_all_listed_;  // Whether etcd has keys::kAllListed.
 };
 
