@@ -190,10 +190,10 @@ void Leader::follow(const std::vector<Store::Item>& changes) {
     damaged_.on_changed(item);
     withdrawals_.follow(item);
     kept_.follow(item);
+    names_.follow(item.key);
     quotas_.follow(item);
     backups_.follow(item.key);
     if (by_a_leader.contains(item.modified)) continue;
-    names_.follow(item.key);
     for (const std::string* prefix : {&keys::kGuests, &keys::kSpecs}) {
       if (item.key.starts_with(*prefix)) quarantine_.on_changed(item.key.substr(prefix->size()));
     }

@@ -20,7 +20,10 @@ void HeldNames::follow(const std::string& key) {
   if (!item.value) return;
   // If nobody can tell whose it was, it is held from every tenant.
   const auto record = context_.read<HeldNameRecord>(item).if_sound();
-  enter(key.substr(keys::kHeldNames.size()), record ? record->tenant : Tenant());
+  const Tenant tenant = record ? record->tenant : Tenant();
+  const std::string name = key.substr(keys::kHeldNames.size());
+  const auto known = by_name_.find(name);
+  if (known == by_name_.end() || known->second->tenant != tenant) enter(name, tenant);
 }
 
 void HeldNames::enter(const std::string& name, const Tenant& tenant) {

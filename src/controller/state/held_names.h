@@ -20,7 +20,7 @@ class HeldNames {
   HeldNames(const cluster::Context& context, const cluster::Mirror& mirror, CommitChain& chain,
             const ClusterState& state, LastingWriter& lasting);
 
-  // With each change that no leader has made: holds are given back to an etcd that has lost them.
+  // With each change of etcd: holds are given back to an etcd that has lost them.
   void follow(const std::string& key);
 
   // Call it before the guest is removed, so that etcd never has the name free.
