@@ -5,6 +5,7 @@ import time
 
 from harness import TERCET, ClusterTest, Outside, fresh_key, request, wait_until
 from marks import quiet
+from notifier_cases import Merchant
 
 SAVE = {"Prefer": "respond-async"}
 TRANSFER = {"from": 0, "to": 1, "amount": 1}
@@ -34,6 +35,25 @@ class SeatDown(ClusterTest):
 
         time.sleep(due + 4 - time.monotonic())
         self.assertTrue(calls, "its call had not left 4 s after it was due")
+
+    def test_a_timer_fires_behind_the_result_of_a_webhook(self):
+        merchant = self.enterContext(Merchant())
+        cluster = self.start(hosts=3)
+        key = cluster.folder / "signing.txt"
+        key.write_text("whsec_c2lnbmluZw==")
+        cluster.deploy("shop", "notifier", f"--secret=signing={key}", f"--env=HOOKS={merchant.origin}/hook", "--allow-call", merchant.origin)
+        self.assertEqual(cluster.insist("shop", "POST", "/send", f"{merchant.origin}/held").status, 200)
+        wait_until("the merchant has it", lambda: merchant.posts)
+        self.assertEqual(cluster.insist("shop", "POST", "/set", "later 4000").status, 200)
+        cluster.kill("h1")
+        wait_until("delivery is paused", lambda: cluster.guest("shop")["state"] == "paused")
+        merchant.answering.set()
+        merchant.await_post("later fired")
+
+        cluster.up()
+        cluster.await_whole()
+        self.assertEqual(cluster.insist("shop", "POST", "/get", "later").body, b"1")
+        self.assertEqual(cluster.insist("shop", "POST", "/failed").body, b"")
 
     def test_a_guest_with_two_seats_is_backed_up(self):
         cluster = self.start(hosts=3)

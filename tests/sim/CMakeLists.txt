@@ -63,7 +63,8 @@ foreach(story four-seats-lose-a-host four-seats-lose-a-zone four-seats-lose-thre
 endforeach()
 add_test(NAME sim.key-after-a-drifting-sleep
          COMMAND simulate --story key-after-a-drifting-sleep --seeds 10)
-foreach(story upgrade-lost-module slow-suppliers four-seats-lose-a-host-in-a-move)
+foreach(story upgrade-lost-module slow-suppliers four-seats-lose-a-host-in-a-move
+              four-seats-move-without-one)
   add_test(NAME sim.${story} COMMAND simulate --story ${story} --seeds 30)
 endforeach()
 add_test(NAME sim.flood-on-slow-disks COMMAND simulate --story flood-on-slow-disks --seeds 6)
@@ -192,6 +193,8 @@ add_test(NAME sim.zone-lost-with-little-cpu
          COMMAND simulate --story zone-lost-with-little-cpu --seeds 2)
 tercet_open_bug(zone-lost-with-less-cpu "every guest to serve"
                 --story zone-lost-with-less-cpu --seeds 2)
+tercet_open_bug(both-leaders-lost "every guest of the lost machine to serve"
+                --story both-leaders-lost --seeds 1)
 add_test(NAME sim.rival-commands COMMAND simulate --story rival-commands --seeds 100)
 foreach(story site-lost fork-reviewed original-cut-off restores-race stop-and-restore one-archiver-lost archive-rots
               archive-rots-before-a-stop replacement-disturbed stop-meets-a-new-gateway)

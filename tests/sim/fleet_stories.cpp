@@ -62,6 +62,36 @@ uint64_t zone_lost_with_less_cpu(uint64_t seed, bool tracing) {
   return lose_a_zone(seed, tracing, 2);
 }
 
+uint64_t both_leaders_lost(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_zoned_setup(seed, 120, 15, 360);
+  setup.fleet.labels = setup.fleet.hosts / 6;
+  Simulation run(seed, tracing, setup);
+  run.fleet.stop_recording();
+  run.pass(4s);
+  Nemesis nemesis(run);
+  const Assignment first = run.census.guests().begin()->second.assignment;
+  std::vector<GuestId> orphans;
+  for (const auto& [guest, record] : run.census.guests()) {
+    if (record.assignment.gateway == first.gateway) orphans.push_back(guest);
+  }
+
+  Machine& leader = *run.fleet.leader();
+  const std::string label = run.fleet.named(first.seats.front().host.value).label;
+  nemesis.stop_etcd(leader, 1600ms);  // Two rounds of its election, after a split vote.
+  nemesis.cut_power(leader, kForGood);
+  nemesis.cut_power(run.fleet.named(first.gateway.value), kForGood);
+  for (Machine* host : run.fleet.with_role(Role::kHost)) {
+    if (host->label == label) nemesis.cut_power(*host, kForGood);
+  }
+  run.await("every guest of the lost machine to serve", 2s, [&] {
+    return std::ranges::all_of(orphans, [&](GuestId guest) {
+      const std::optional<GuestReport> report = run.report_of(guest);
+      return report && report->state == GuestState::kServing;
+    });
+  });
+  return run.narration.fingerprint();
+}
+
 uint64_t leader_out_of_reach(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_setup_of_one_guest(seed);
   setup.fleet.controllers = 2 + seed % 2;

@@ -17,4 +17,7 @@ uint64_t seat_lies_about_the_module(uint64_t seed, bool tracing);
 // Two zones cannot reach each other, and both reach the third.
 uint64_t zones_cut_apart(uint64_t seed, bool tracing);
 
+// One machine has the leading controller, etcd's leader, a gateway and six hosts, and loses power.
+uint64_t both_leaders_lost(uint64_t seed, bool tracing);
+
 }  // namespace tercet::sim

@@ -154,6 +154,30 @@ uint64_t four_seats_lose_a_host_in_a_move(uint64_t seed, bool tracing) {
   return conclude(run, nemesis);
 }
 
+uint64_t four_seats_move_without_one(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_setup_of_four_seats(seed, kMostSeats, /*has_zones=*/false));
+  Nemesis nemesis(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  const Machine& silent = await_fourth_seat(run, guest);
+  warm_up(run);
+  run.await("the clients", 20s, [&] { return run.clients.idle(); });
+  run.pass(1s);
+  const Assignment before = run.census.find(guest)->assignment;
+  for (const Machine* gateway : run.fleet.with_role(Role::kGateway)) {
+    nemesis.cut(gateway->name, silent.name, 10s);
+    nemesis.cut(silent.name, gateway->name, 10s);
+  }
+  expect_replies(run, "a reply with one seat silent", 300ms);
+  run.pass(protocol::kMaxGap + 50ms);
+
+  nemesis.retire(run.fleet.named(before.gateway.value), kForGood);
+  const auto has_moved = [&] { return run.census.find(guest)->assignment.epoch > before.epoch; };
+  if (!run.world.scheduler.run_until(has_moved, 2s)) run.narration.violation("it did not move");
+  run.pass(100ms);
+  expect_replies(run, "a reply after a move with one seat silent", 300ms);
+  return conclude(run, nemesis);
+}
+
 uint64_t four_seats_lose_three(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_setup_of_four_seats(seed, 7 + seed % 3, seed % 2 == 0));
   Nemesis nemesis(run);

@@ -16,5 +16,7 @@ uint64_t four_seats_lose_a_zone(uint64_t seed, bool tracing);
 uint64_t four_seats_lose_three(uint64_t seed, bool tracing);
 // One seat is slow to join a new gateway after a planned move, and another's host dies meanwhile.
 uint64_t four_seats_lose_a_host_in_a_move(uint64_t seed, bool tracing);
+// A planned move comes while one seat is down, and has not yet been retired.
+uint64_t four_seats_move_without_one(uint64_t seed, bool tracing);
 
 }  // namespace tercet::sim
