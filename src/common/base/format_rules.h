@@ -148,6 +148,8 @@ constexpr Rule bounds_last_extents{Format::kFifth};
 constexpr Rule reopens_overfull_files{Format::kFifth};
 // An archiver's export has an old program that drains, and the way back from a crash.
 constexpr Rule exports_lifecycle{Format::kFifth};
+// A call says whether it is a webhook, so that its result can be parked.
+constexpr Rule marks_webhooks{Format::kFifth};
 // A fork doubts the UUIDv7s that its original may have taken from a fast clock.
 constexpr Rule doubts_keys_of_fast_clocks{Format::kFifth};
 

@@ -102,9 +102,25 @@ struct ClientInput {
 // How an outbound call ended. A replica gives the guest the first for each call, and no other.
 struct CallResult {
   uint64_t call = 0;
-  Response response;  // Status 0 if there was none: `body` then says why.
+  Response response;           // Status 0 if there was none: `body` then says why.
+  bool is_of_webhook = false;  // See Call.
 
   TERCET_FIELDS(call, response)
+
+  // A webhook's begins with a number that no call has.
+  static constexpr bool kHasOwnEncoding = true;
+  static constexpr uint64_t kWebhookFollows = UINT64_MAX;
+  void put_into(auto& encoder) const {
+    if (is_of_webhook) encoder.put(kWebhookFollows);
+    encoder.put(call);
+    encoder.put(response);
+  }
+  void get_from(auto& decoder) {
+    decoder.get(call);
+    is_of_webhook = call == kWebhookFollows;
+    if (is_of_webhook) decoder.get(call);
+    decoder.get(response);
+  }
 };
 
 // An input's batch and its place in that batch, as one number that sorts in delivery order.
@@ -136,6 +152,8 @@ inline bool is_for_the_guest(const Input& input) {
 }
 // The numbers of the calls whose results a batch holds.
 std::vector<uint64_t> calls_answered_in(ByteView batch);
+// Whether any of those is the program's own, and no webhook.
+bool answers_the_program(ByteView batch);
 
 constexpr size_t kMaxBatchInputs = 1 << 12;
 constexpr InputId input_id(Index batch, size_t place) { return batch * kMaxBatchInputs + place; }
@@ -158,9 +176,26 @@ struct Reply {
 struct Call {
   Duration timeout{};
   Request request;
-  Digest key;  // Sent as the Idempotency-Key, unless the guest's headers have one.
+  Digest key;               // Sent as the Idempotency-Key, unless the guest's headers have one.
+  bool is_webhook = false;  // The program is not given its result. From format 5 on.
 
   TERCET_FIELDS(timeout, request, key)
+
+  // A call is always encoded alone, so its end shows whether the flag is there.
+  static constexpr bool kHasOwnEncoding = true;
+  void put_into(auto& encoder) const {
+    encoder.put(timeout);
+    encoder.put(request);
+    encoder.put(key);
+    if (is_webhook) encoder.put(is_webhook);
+  }
+  void get_from(auto& decoder) {
+    decoder.get(timeout);
+    decoder.get(request);
+    decoder.get(key);
+    is_webhook = false;
+    if (!decoder.at_end()) decoder.get(is_webhook);
+  }
 };
 
 enum class OutputKind : uint8_t {

@@ -64,7 +64,7 @@ struct Takeover {
   bool is_excused = false;
   // By the word of earlier gateways. A shorter log is adopted only in a forced recovery.
   SavedMark saved;
-  // The last gateway stopped sealing there, with every seat voting. See
+  // The last gateway stopped sealing there, with three seats voting. See
   // GuestReport::is_handed_over.
   bool is_clean = false;
   // How much of the longest pause is left for waiting on a seat that is slow to answer.
@@ -79,6 +79,7 @@ struct Takeover {
   // Those that have had the guest last, oldest first. Each may still have one of its calls open.
   std::vector<GatewayId> former_gateways;
   // Of the slowest seat, if `is_clean`. It counts towards that seat's bound in the new epoch.
+  // It is past that bound if one of four seats was down.
   Duration longest_lag{};
   // The last gateway is stopping, and stays for the replies that it owes. See ClaimedReplies.
   bool is_last_gateway_leaving = false;
@@ -257,7 +258,7 @@ struct GuestReport {
   Since<Format::kFourth, bool> has_saved_tokens;
   Since<Format::kFourth, uint8_t> key_fill_percent;  // See OutputKind::kFill.
   Since<Format::kThird, SavedMark> saved;
-  // The gateway seals no more, since the guest is to move. Its whole log is saved, and all vote.
+  // The gateway seals no more, since the guest is to move. Its whole log is saved, and three vote.
   Since<Format::kThird, bool> is_handed_over;
   Since<Format::kThird, VirtualTime> upgraded_at;  // When `upgrade` ended.
   Since<Format::kThird, bool>

@@ -34,21 +34,23 @@ void OutboundCalls::note_logged(ByteView inputs) {
 
 // A result that comes after the epoch's end goes into its record alone.
 CallHandler OutboundCalls::handler_for(uint64_t number, std::optional<VirtualTime> inherited,
-                                       ByteView url) {
+                                       const Call& call) {
   const auto alive = lifetime_.observe();
-  const auto on_end = [this, alive, record = record_, number,
+  const auto on_end = [this, alive, record = record_, number, is_webhook = call.is_webhook,
                        limit = max_body(spec_.format)](const Response& whole) {
-    const Response response =
-        whole.body.size() <= limit
-            ? whole
-            : cut_response(whole.status, "bad response: The body is too long");
-    const SharedBytes input(encode(Input(CallResult{number, response})));
+    Response response = whole.body.size() <= limit
+                            ? whole
+                            : cut_response(whole.status, "bad response: The body is too long");
+    // Nobody reads it, and pieces do not say whose result they are.
+    if (is_webhook && response.body.size() > kMaxBody / 2) response.body = {};
+    const SharedBytes input(encode(Input(CallResult{number, response, is_webhook})));
     if (!alive.expired())
       add_result({number, input}, response.status == 0 ? record->room().room_of(number) : 0);
     record->on_result(number, input);
   };
   return {on_end,
-          [record = record_, number, origin = origin_in(url)](size_t bytes, Task read_on) {
+          [record = record_, number, origin = origin_in(call.request.target)](size_t bytes,
+                                                                              Task read_on) {
             record->room().await(number, origin, bytes, std::move(read_on));
           },
           inherited,
@@ -61,7 +63,7 @@ void OutboundCalls::place(uint64_t number, ByteView encoded_call,
                           std::optional<VirtualTime> inherited) {
   record_->room().allow(spec_.bandwidth_mib);
   const auto call = decode<Call>(encoded_call);
-  CallHandler handler = handler_for(number, inherited, call ? call->request.target : "");
+  CallHandler handler = handler_for(number, inherited, call.value_or(Call{}));
   if (!call) return handler.on_end({.body = "the call is malformed"});
   if (!options_.place_call) return handler.on_end({.body = "this gateway makes no outbound calls"});
   if (!inherited && (!backlog_.empty() || must_wait()))
@@ -89,11 +91,12 @@ void OutboundCalls::place_backlog(RealTime now, bool takes_results) {
     const Unplaced& next = backlog_.front();
     const Call call = decode<Call>(next.encoded_call).value();
     if (call.timeout <= backlog_clock_ - next.since) {
-      answer(next.number, {.body = "the gateway had no room for the call in time"});
+      handler_for(next.number, std::nullopt, call)
+          .on_end({.body = "the gateway had no room for the call in time"});
       continue;
     }
     if (must_wait()) return;
-    CallHandler handler = handler_for(next.number, std::nullopt, call.request.target);
+    CallHandler handler = handler_for(next.number, std::nullopt, call);
     handler.time_used = backlog_clock_ - next.since;
     options_.place_call(spec_, next.number, call, std::move(handler));
   }

@@ -94,7 +94,8 @@ class OutboundCalls {
   bool must_wait() const {
     return options_.has_many_calls_waiting && options_.has_many_calls_waiting(spec_.id);
   }
-  CallHandler handler_for(uint64_t number, std::optional<VirtualTime> inherited, ByteView url = {});
+  CallHandler handler_for(uint64_t number, std::optional<VirtualTime> inherited,
+                          const Call& call = {});
   void add_result(Waiting result, size_t wasted_reading);
 
   const GuestSpec& spec_;

@@ -42,8 +42,9 @@ void AgendaRunner::step(VirtualTime time, absl::FunctionRef<void(const Call&)> o
   const auto attempt = work_.outbox.begin_attempt(process(), calls_.last_number() + 1, limits());
   if (!attempt) return;
   supervisor_.clear_suspect();
-  open_call(Call{guest::Webhook::kAttemptTimeout,
-                 {"POST", attempt->url, attempt->headers, attempt->body}});
+  open_call(Call{.timeout = guest::Webhook::kAttemptTimeout,
+                 .request = {"POST", attempt->url, attempt->headers, attempt->body},
+                 .is_webhook = true});
   work_.last_step = process().now();
 }
 

@@ -972,7 +972,9 @@ uint64_t Engine::open_call(const Call& call, VirtualTime now) {
   Digest key = format3_ ? format3_->key_of_call(number, request, now) : random_.key_of_call(number);
   if (format_rules::has_partner_settings(supervisor_.spec().format) && sibling_in(request.target))
     key = stamped(key, keys_.table().stamp_at(now));
-  const Output& output = plain_.calls.open(now, encode(Call{call.timeout, request, key}));
+  const bool is_webhook = call.is_webhook && format_rules::marks_webhooks(format_);
+  const Output& output =
+      plain_.calls.open(now, encode(Call{call.timeout, request, key, is_webhook}));
   if (!is_trial()) emitter_.emit(output);
   if (format3_) format3_->timers().note_output();
   pace_calls();

@@ -17,6 +17,7 @@
 //
 // The result of a call is never parked, or the guest's own timeout for that call would run out. Its
 // batch recalls what is parked, and the guest stops there until a third seat has proposed.
+// A webhook's result is parked like a request, since the program does not wait for it.
 #pragma once
 
 #include <optional>

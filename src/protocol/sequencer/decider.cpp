@@ -38,7 +38,7 @@ void Decider::note(const Entry& entry) {
   }
   if (entry.parks()) return undecided_.clear();
   if (!entry.is_batch() || entry.decides_itself()) return;
-  if (!calls_answered_in(entry.inputs.view()).empty()) last_with_a_result_ = entry.index;
+  if (answers_the_program(entry.inputs.view())) last_with_a_result_ = entry.index;
   undecided_.push_back({.id = entry.id(),
                         .anchor = entry.anchor,
                         .recalls = entry.recalls.value,

@@ -51,7 +51,7 @@ class Decider {
     return undecided_.empty() ? nullptr : &undecided_.front();
   }
   size_t undecided_weight() const;
-  // Some undecided batch holds the result of a call.
+  // Some undecided batch holds the result of a call that the program made.
   bool holds_up_a_result() const {
     return !undecided_.empty() && undecided_.front().id.index <= last_with_a_result_;
   }

@@ -92,8 +92,12 @@ GuestReport GuestReporter::report(const Standing& standing, const Details& detai
     const bool votes = tracker_.is_seat(slot) && tracker_[slot].is_admitted();
     const bool is_late =
         parts_.release.is_late(slot, now) || parts_.health.keeps_relapsing(slot, now);
-    report.replicas.push_back({tracker_[slot].member().host, parts_.health.state(slot, now),
-                               tracker_.lag(slot, now), votes && is_late});
+    // Past the bound, so that the next gateway does not presume a seat that is down to vote.
+    const Duration lag = standing.is_handed_over && tracker_.is_seat(slot) && !votes
+                             ? 2 * kMaxGap
+                             : tracker_.lag(slot, now);
+    report.replicas.push_back(
+        {tracker_[slot].member().host, parts_.health.state(slot, now), lag, votes && is_late});
   }
   parts_.release.describe(report, now);
   if (const auto why = details.congestion; why && report.state == GuestState::kServing) {

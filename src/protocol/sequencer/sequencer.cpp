@@ -63,7 +63,8 @@ Sequencer::Sequencer(const GuestSpec& spec, const Assignment& assignment, ByteVi
       checkpointer_(spec.id, ages,
                     spec.first_revision ? spec.first_revision->format : spec.format) {
   apply(assignment);
-  if (assignment.takeover.is_clean) supervisor_.carry_over_seats();
+  if (assignment.takeover.is_clean && assignment.takeover.longest_lag <= kMaxGap)
+    supervisor_.carry_over_seats();
   health_.note_program(spec.program_size, /*has_origin=*/!spec.origin.empty());
   // A continuation starts with the calls that its predecessor had open, dated at time zero.
   if (spec.archive.value.is_continuation()) inherited_until_ = VirtualTime{};
@@ -335,7 +336,7 @@ bool Sequencer::is_recall_due() const {
 void Sequencer::stamp_parking(Entry& entry, RealTime now) const {
   entry.parked = {parked()};
   const bool would_park = entry.parks() || now >= parks_from().value_or(RealTime::max());
-  const bool stops_the_guest = would_park && !calls_answered_in(entry.inputs.view()).empty();
+  const bool stops_the_guest = would_park && answers_the_program(entry.inputs.view());
   entry.recalls = {is_recall_due() || (entry.parks() && stops_the_guest)};
   if (entry.recalls.value) {
     TERCET_PROBE("sequencer: recalled what was parked");
@@ -621,7 +622,7 @@ std::optional<SavedMark> Sequencer::take_mark(RealTime now) {
 
 bool Sequencer::is_handed_over() const {
   return is_handing_over_ && !has_unsaved_entries() && state() == GuestState::kServing &&
-         tracker_.all_seats_vote();
+         tracker_.enough_seats_vote();
 }
 
 bool Sequencer::has_newcomer() const {

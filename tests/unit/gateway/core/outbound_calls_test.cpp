@@ -68,6 +68,18 @@ TEST_F(OutboundCallsTest, ACallWhoseResultIsInTheAdoptedLogIsNotAwaited) {
   EXPECT_TRUE(calls->awaits(6));
 }
 
+TEST_F(OutboundCallsTest, OnlyAWebhooksResultSaysThatTheProgramDoesNotWaitForIt) {
+  calls->place(1,
+               encode(Call{.timeout = 1s, .request = {"POST", "http://a/"}, .is_webhook = true}));
+  place(2);
+  under_way[1]({200, "", Bytes(kMaxBody, 'x')});
+  const Bytes of_webhook = calls->take_results(tick).inputs;
+  EXPECT_THAT(calls_answered_in(of_webhook), ElementsAre(1));
+  EXPECT_FALSE(answers_the_program(of_webhook));
+  under_way[2]({200});
+  EXPECT_TRUE(answers_the_program(of_webhook + calls->take_results(tick).inputs));
+}
+
 TEST_F(OutboundCallsTest, ResultsAreSealedInTheOrderOfTheirArrivalAndABatchAtATime) {
   for (const uint64_t number : {1, 2, 3}) place(number);
   under_way[3]({200});
