@@ -40,8 +40,9 @@ class SeatDown(ClusterTest):
         merchant = self.enterContext(Merchant())
         cluster = self.start(hosts=3)
         key = cluster.folder / "signing.txt"
-        key.write_text("whsec_c2lnbmluZw==")
-        cluster.deploy("shop", "notifier", f"--secret=signing={key}", f"--env=HOOKS={merchant.origin}/hook", "--allow-call", merchant.origin)
+        key.write_text("whsec_" + "A" * 32)
+        cluster.deploy("shop", "notifier", "--restart-on-crash", "--overlap", "--env=VERSION=1", f"--secret=signing={key}",
+                       f"--env=HOOKS={merchant.origin}/hook", "--allow-call", merchant.origin)
         self.assertEqual(cluster.insist("shop", "POST", "/send", f"{merchant.origin}/held").status, 200)
         wait_until("the merchant has it", lambda: merchant.posts)
         self.assertEqual(cluster.insist("shop", "POST", "/set", "later 4000").status, 200)
