@@ -54,6 +54,9 @@ class Loop {
   virtual std::optional<RealTime> received_after() const { return std::nullopt; }
   // Whether all that the machine had received by `time` has been passed to its callbacks.
   virtual bool has_read_until(RealTime) const { return true; }
+  // Whether no link to another node has been waiting since then to be read. Unlike that, this soon
+  // comes true however many clients there are.
+  virtual bool has_read_links_until(RealTime) const { return true; }
 
   virtual std::unique_ptr<Timer> make_timer(Task on_fire) = 0;
   // For what outsiders can time. It waits only for the callback that is running.

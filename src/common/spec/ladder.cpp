@@ -36,6 +36,10 @@ Rung rung_within(const Timing& timing, Duration wait) {
   return rung;
 }
 
+Rung rung_of_at_least(const Timing& timing, Duration wait) {
+  return wait <= 0ns ? 0 : std::min(rung_within(timing, wait - 1ns) + 1, top_rung(timing));
+}
+
 Duration grace_on(const Timing& timing, const LadderState& ladder) {
   const Duration measured = timing.deadline_is_fixed ? 0ns : 2 * ladder.deadline;
   const Rung rung = ladder.has_long_grace.value ? top_rung(timing) : ladder.rung;

@@ -42,6 +42,8 @@ Rung top_rung(const Timing& timing);
 Duration wait_on(const Timing& timing, Rung rung);
 // The highest rung that adds no more than this.
 Rung rung_within(const Timing& timing, Duration wait);
+// The lowest that adds at least this, or else the top one.
+Rung rung_of_at_least(const Timing& timing, Duration wait);
 
 // What is left of a guest's speed after so many slowdowns. Four of them halve it.
 uint32_t slowed_mips(uint32_t mips, unsigned slowdown);

@@ -66,7 +66,7 @@ Rung rung_for_leak_debt(const Timing& timing, Duration debt, Duration needed) {
   if (band == kDebtBands.rbegin()) return top_rung(timing);
   const Duration least = band->least_wait - std::max(0ns, timing.deadline - kDeadlines.front());
   const Duration wait = std::clamp(needed - timing.deadline, least, band->most_wait);
-  return wait <= 0ns ? 0 : std::min(rung_within(timing, wait - 1ns) + 1, top_rung(timing));
+  return rung_of_at_least(timing, wait);
 }
 
 LeakBound leak_bound() {

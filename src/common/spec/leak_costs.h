@@ -4,6 +4,7 @@
 // so that all arithmetic is exact. journal/the-meter.md has the codes and rates that were tried.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 
@@ -55,6 +56,8 @@ inline constexpr std::array<DebtBand, 9> kDebtBands = {{{32, 0ms, 8ms},
                                                         {75, 512ms, 512ms},
                                                         {90, 2048ms, 2048ms}}};
 constexpr Duration kFreeLeakDebt = time_to_pay_off(kDebtBands.front().bits);
+constexpr Duration kLeakDebtWithAWait =
+    time_to_pay_off(std::ranges::upper_bound(kDebtBands, 0ns, {}, &DebtBand::least_wait)->bits);
 // No host under 2 s late brings a guest near this. It only limits what a report is believed for.
 constexpr Duration kMostLeakDebt = 2 * time_to_pay_off(kDebtBands.back().bits);
 

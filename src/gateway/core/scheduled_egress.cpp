@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kVoteReadingPatience = 2ms;
 // The loop reads for as long in so many turns. A stall uses up the time, but not these.
 constexpr unsigned kReadingTurns = 8;
+// A timer that fires this late shows that the gateway has stalled.
+constexpr Duration kStall = 32ms;
 
 size_t weight_of(const Output& output) { return sizeof(Output) + output.payload.size(); }
 
@@ -43,7 +45,7 @@ void ScheduledEgress::overflow_at(VirtualTime step) {
 // true: what lay unread bears that of the last frame behind it.
 void ScheduledEgress::take(Output output) {
   const VirtualTime came = step_at(loop_.received_at());
-  schedule_.on_voted(output.at, std::min(came, timer_set_for_.value_or(kNever) - timing_.tick));
+  schedule_.on_voted(output.at, std::min(came, unjudged_from_ - timing_.tick));
   if (output.at >= overflows_until_ && held_bytes_ + weight_of(output) > kMaxHeldBytes) {
     overflow_at(round_down(output.at, timing_.tick));
   }
@@ -91,7 +93,12 @@ protocol::ReleaseGate::Watermarks ScheduledEgress::acknowledgements() const {
 void ScheduledEgress::set_timer(VirtualTime step) {
   const RealTime instant = instant_of(step);
   timer_set_for_ = step;
-  timer_->set(instant == round_down(instant, timing_.tick) ? instant + 1ns : instant);
+  wake_at(instant == round_down(instant, timing_.tick) ? instant + 1ns : instant);
+}
+
+void ScheduledEgress::wake_at(RealTime instant) {
+  wakes_at_ = instant;
+  timer_->set(instant);
 }
 
 std::optional<RealTime> ScheduledEgress::poll() {
@@ -104,31 +111,58 @@ std::optional<RealTime> ScheduledEgress::poll() {
       std::min({schedule_.next_release(now, oldest).value_or(kNever),
                 schedule_.acknowledgements().next_try(now, saves).value_or(kNever),
                 schedule_.archive_gate().next_try(now, unarchived_.watermarks()).value_or(kNever)});
+  unjudged_from_ = timer_set_for_ ? std::min(unjudged_from_, next) : next;
+  unjudged_from_ = std::max(unjudged_from_, last_judged_ + timing_.tick);
   // What is overdue waits for a tick too, or its release would show when it came.
   const VirtualTime step = std::max(next, now + timing_.tick);
-  if (step < timer_set_for_.value_or(kNever)) set_timer(step);
+  if (!making_up_ && step < timer_set_for_.value_or(kNever)) set_timer(step);
   return std::nullopt;
+}
+
+// A gateway that has stalled may owe the hosts an entry, such as a batch's decision. So it lets a
+// tick send that, and then gives them their deadline. It does so whether or not they need it, or
+// the wait would show their pace. True while it waits.
+bool ScheduledEgress::makes_up_for_a_stall(RealTime now) {
+  if (!making_up_) {
+    if (reading_ || !std::exchange(has_stalled_, false)) return false;
+    making_up_ = {step_at(now)};
+    wake_at(round_up(now, timing_.tick) + timing_.tick / 2);
+    return true;
+  }
+  if (making_up_->hosts_have_until) return false;
+  wake_at(making_up_->hosts_have_until.emplace(now + schedule_.deadline()));
+  return true;
 }
 
 // A copy that has reached this machine is in time, however late the gateway is in reading it.
 std::optional<VirtualTime> ScheduledEgress::step_to_judge(RealTime now) {
-  const VirtualTime latest = step_at(now);
-  if (loop_.has_read_until(instant_of(latest))) return latest;
-  if (!reading_) reading_ = {latest, now + kVoteReadingPatience};
-  const bool gives_up = ++reading_->turns > kReadingTurns && now >= reading_->until;
-  if (gives_up || loop_.has_read_until(instant_of(reading_->step))) return reading_->step;
+  const VirtualTime latest = making_up_ ? making_up_->step : step_at(now);
+  const RealTime due = making_up_ ? making_up_->hosts_have_until.value() : instant_of(latest);
+  if (loop_.has_read_until(due)) return latest;
+  if (!reading_) reading_ = {latest, due, now + kVoteReadingPatience};
+  // It gives up only on clients. With a link unread, its own order of reading would be charged.
+  const bool gives_up = ++reading_->turns > kReadingTurns && now >= reading_->until &&
+                        loop_.has_read_links_until(reading_->due);
+  if (gives_up || loop_.has_read_until(reading_->due)) return reading_->step;
   return std::nullopt;
 }
 
 void ScheduledEgress::on_timer() {
   const RealTime real_now = loop_.now();
+  if (real_now - wakes_at_ >= kStall) {
+    has_stalled_ = true;
+    schedule_.on_gateway_stalled(sequencer_.clock().anchor(real_now));
+  }
   // The step may have been postponed since the timer was set.
   if (real_now < instant_of(timer_set_for_.value())) return set_timer(*timer_set_for_);
+  if (makes_up_for_a_stall(real_now)) return;
   const std::optional<VirtualTime> step = step_to_judge(real_now);
-  if (!step) return timer_->set(real_now + 1us);
+  if (!step) return wake_at(real_now + 1us);
   reading_.reset();
+  making_up_.reset();
   timer_set_for_.reset();
   const VirtualTime now = last_judged_ = std::max(last_judged_, *step);
+  unjudged_from_ = now + timing_.tick;
   const RealTime leave_at = instant_of(now) + places_.at(now);
 
   const VirtualTime anchor = sequencer_.clock().anchor(real_now);

@@ -29,8 +29,14 @@ class ScheduledEgress final : public Egress {
   // The judging of a step waits for the hosts' sockets to be read.
   struct Reading {
     VirtualTime step;
+    RealTime due;
     RealTime until;
     unsigned turns = 0;
+  };
+  // Before that, it may wait for the hosts to get what a stall has kept from them.
+  struct MakingUp {
+    VirtualTime step;
+    std::optional<RealTime> hosts_have_until;
   };
 
   void overflow_at(VirtualTime step);
@@ -41,6 +47,8 @@ class ScheduledEgress final : public Egress {
   VirtualTime oldest_held() const;
   protocol::ReleaseGate::Watermarks acknowledgements() const;
   void set_timer(VirtualTime step);
+  void wake_at(RealTime instant);
+  bool makes_up_for_a_stall(RealTime now);
   // None, while it waits.
   std::optional<VirtualTime> step_to_judge(RealTime now);
   void on_timer();
@@ -63,7 +71,12 @@ class ScheduledEgress final : public Egress {
   const std::unique_ptr<Timer> timer_;
   std::optional<VirtualTime> timer_set_for_;  // A step.
   VirtualTime last_judged_ = VirtualTime::min();
+  // The first step that needs judging. A gateway that is late sets its timer for a later one.
+  VirtualTime unjudged_from_ = kNever;
   std::optional<Reading> reading_;
+  RealTime wakes_at_;
+  bool has_stalled_ = false;  // Since it last began to make up for that.
+  std::optional<MakingUp> making_up_;
 
   std::deque<std::pair<RealTime, Output>> calls_;  // They have passed, and wait for their place.
   const std::unique_ptr<Timer> call_timer_;

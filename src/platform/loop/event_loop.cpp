@@ -256,6 +256,10 @@ std::optional<RealTime> EventLoop::received_after() const {
 
 bool EventLoop::has_read_until(RealTime time) const { return parts_->poller.has_read_until(time); }
 
+bool EventLoop::has_read_links_until(RealTime time) const {
+  return parts_->poller.has_read_urgent_until(time);
+}
+
 std::unique_ptr<Timer> EventLoop::make_punctual_timer(Task on_fire) {
   return parts_->punctual_timers.make_timer(std::move(on_fire));
 }

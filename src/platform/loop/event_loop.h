@@ -58,6 +58,7 @@ class EventLoop final : public Loop {
   RealTime received_at() const override;
   std::optional<RealTime> received_after() const override;
   bool has_read_until(RealTime time) const override;
+  bool has_read_links_until(RealTime time) const override;
   std::unique_ptr<Timer> make_timer(Task on_fire) override;
   std::unique_ptr<Timer> make_punctual_timer(Task on_fire) override;
   void defer(Task task) override;

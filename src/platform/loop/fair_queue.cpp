@@ -81,6 +81,12 @@ void FairQueue::surcharge(Party party, Duration cost) {
   found->second.served += cost / weight_of(party, std::max<int>(busy_.size(), 1));
 }
 
+const FairQueue::Member* FairQueue::first_of(Party party) const {
+  const auto found = lines_.find(party);
+  if (found == lines_.end() || found->second.waiting.empty()) return nullptr;
+  return found->second.waiting.front();
+}
+
 Duration FairQueue::wait_of(Party party, RealTime now) const {
   const auto found = lines_.find(party);
   return found == lines_.end() ? 0ns : wait_in(found->second, now);

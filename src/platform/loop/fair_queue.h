@@ -55,6 +55,8 @@ class FairQueue {
   void surcharge(Party party, Duration cost);
 
   size_t size() const { return size_; }
+  // Null if none of that party waits.
+  const Member* first_of(Party party) const;
   // How long the first in that party's line has waited, or zero if there is none.
   Duration wait_of(Party party, RealTime now) const;
   Duration longest_wait(RealTime now) const;

@@ -127,6 +127,14 @@ void Poller::serve(RealTime now, RealTime curfew) {
   }
 }
 
+bool Poller::has_read_urgent_until(RealTime time) const {
+  const auto is_unread = [&](const Watch* watch) {
+    return watch && watch->party() == Party::kUrgent && watch->unready_at_ < time;
+  };
+  return collected_until_ >= time && std::ranges::none_of(aside_, is_unread) &&
+         !is_unread(static_cast<const Watch*>(queue_.first_of(Party::kUrgent)));
+}
+
 void Poller::doze(RealTime until) {
   if (sleeper_.exchange(kDozing) != kRung) {
     const timespec at = to_timespec(until);

@@ -128,6 +128,8 @@ class Poller {
   bool has_read_until(RealTime time) const {
     return collected_until_ >= time && !has_undelivered() && aside_.empty();
   }
+  // Of the urgent party alone. Whatever has become ready since may still be waiting.
+  bool has_read_urgent_until(RealTime time) const;
   FairQueue& queue() { return queue_; }
 
   // Every socket reads into this, so that an idle one has no buffer.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <vector>
 
 #include "common/spec/ladder.h"
@@ -77,6 +78,8 @@ void DeadlineMeter::count(const Step& step, Slots seats, Duration deadline, Virt
   const Duration third = in_order[2];
   ++steps_;
   as_it_was_.add(step.began, second);
+  const Duration late_by = second - timing_.deadline;
+  ++by_rung_[rung_of_at_least(timing_, late_by)];
 
   if (step.postponed == 0ns) recent_.push_back({now, second});
   if (recent_.size() > kStepsKept) recent_.pop_front();
@@ -116,6 +119,14 @@ Duration DeadlineMeter::deadline_needed(VirtualTime now) const {
   std::nth_element(times.begin(), median, p99);
   const double reach = reach_of_tail(std::ssize(times), times.end() - p99 - 1);
   return *median + std::chrono::round<Duration>(reach * (*p99 - *median));
+}
+
+Rung DeadlineMeter::take_rung_needed() {
+  uint64_t may_miss = std::accumulate(by_rung_.begin(), by_rung_.end(), uint64_t{0}) / 20;
+  Rung rung = top_rung(timing_);
+  for (; rung > 0 && by_rung_[rung] <= may_miss; --rung) may_miss -= by_rung_[rung];
+  std::ranges::fill(by_rung_, 0);
+  return rung;
 }
 
 bool DeadlineMeter::is_late(Slot slot, VirtualTime now) const {

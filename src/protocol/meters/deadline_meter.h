@@ -12,6 +12,7 @@
 #pragma once
 
 #include <deque>
+#include <vector>
 
 #include "common/spec/ladder.h"
 #include "common/spec/trial_deadlines.h"
@@ -29,12 +30,15 @@ class DeadlineMeter {
   void on_progress(Slot slot, Index executed, VirtualTime reached, VirtualTime now);
   // Counts the steps that all of `seats` have completed, or that have waited too long for one.
   void count(Slots seats, Duration deadline, VirtualTime now);
+  void set_deadline(Duration deadline) { timing_.deadline = deadline; }
   void forget_second_copies() { recent_.clear(); }
   // The slot is another host's from now on.
   void forget(Slot slot) { seats_[slot] = {}; }
 
   // See GuestReport::deadline_needed.
   Duration deadline_needed(VirtualTime now) const;
+  // The lowest rung that 19 in 20 second copies have met, of those counted since the last call.
+  Rung take_rung_needed();
   // Whether, in the last minute, it missed over a tenth of the deadlines that two others met, and
   // three times as many as any other seat.
   bool is_late(Slot slot, VirtualTime now) const;
@@ -73,7 +77,7 @@ class DeadlineMeter {
   void count(const Step& step, Slots seats, Duration deadline, VirtualTime now);
   void end_minute(VirtualTime now);
 
-  const Timing timing_;
+  Timing timing_;
   std::deque<Step> open_;
   VirtualTime inputs_in_by_;  // See time_for_inputs().
   uint64_t steps_ = 0;
@@ -81,6 +85,7 @@ class DeadlineMeter {
   PerSlot<Seat> seats_;
 
   std::deque<SecondCopy> recent_;
+  std::vector<uint64_t> by_rung_ = std::vector<uint64_t>(top_rung(timing_) + 1);
   uint32_t steps_in_minute_ = 0;
   VirtualTime minute_began_;
 };

@@ -34,10 +34,15 @@ class LeakMeter {
   void on_answer(LeakQuestion question, size_t seats, VirtualTime now, uint32_t sizes = 1);
   // Likewise, for a ReleaseGate's try on this rung.
   void on_try(LeakQuestion question, size_t seats, VirtualTime now, Rung tried);
+  // For a look whose usual outcome is known beforehand. Any one host may have decided it, so each
+  // is a close answer, and the unusual outcome is charged as an answer of one.
+  void on_look(LeakQuestion question, bool is_unusual, VirtualTime now) {
+    on_answer(question, is_unusual ? 1 : 2, now);
+  }
   // From the guest's tenant, or from an earlier gateway.
   void owe_at_least(VirtualTime paid_at) { paid_at_ = std::max(paid_at_, paid_at); }
-  // An overload is over. The wait is dropped until the next charge, unless the meter is spent: the
-  // bound rests on that last wait alone.
+  // An overload or a lasting trouble is over. The wait is dropped until the next charge, unless the
+  // meter is spent: the bound rests on that last wait alone.
   void waive_wait() { is_waived_ = true; }
   void set_deadline(Duration deadline) { timing_.deadline = deadline; }
 
@@ -46,6 +51,8 @@ class LeakMeter {
     return paid_at_ - kFreeLeakDebt / 2 > now;
   }
   bool owes_much(VirtualTime now) const { return paid_at_ - kFreeLeakDebt > now; }
+  // Whatever its last charged try needed.
+  bool owes_a_wait(VirtualTime now) const { return paid_at_ - kLeakDebtWithAWait > now; }
   bool is_spent(VirtualTime now) const {
     return paid_at_ - time_to_pay_off(kDebtBands.back().bits) > now;
   }

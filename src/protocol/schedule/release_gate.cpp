@@ -17,6 +17,10 @@ constexpr RemedyLength::Terms kHolds = {.shortest = 32ms, .longest = 4096ms, .ca
 constexpr Duration kBetweenHoldsCutShort = 8s;
 // For the new seat to run what has gathered in the pause.
 constexpr Duration kHoldAfterAPause = 64ms;
+// For hosts that take five times as long as the guest's clock counts.
+constexpr int kMostWaitsPerWork = 4;
+// Of the end of the longest hold.
+constexpr Duration kLastingTroubleReturnsWithin = 512ms;
 
 }  // namespace
 
@@ -49,7 +53,7 @@ VirtualTime ReleaseGate::advance(VirtualTime now, const Watermarks& watermarks) 
   if (!slip_ && (watermarks.settled < due || had_latecomer)) {
     TERCET_PROBE("gate: slipped");
     budget_.charge(kind_, now);
-    slip_ = {.kind = kind_, .rung = rung(now)};
+    slip_ = {.kind = kind_, .rung = rung(now), .began = now};
     if (meter_) slip_->meter_paid_at = meter_->paid_at();
     climb(now);
     return kNothing;
@@ -59,7 +63,41 @@ VirtualTime ReleaseGate::advance(VirtualTime now, const Watermarks& watermarks) 
     return kNothing;
   }
   if (slip_) end_slip(now);
+  make_time_for_long_work(due, now);
   return due;
+}
+
+// If a notice could spare its own step a slip, a host would choose that by sending it, and the
+// meter, which counts completed steps, would not know.
+void ReleaseGate::make_time_for_long_work(VirtualTime due, VirtualTime now) {
+  while (!long_work_.empty() && long_work_.begin()->first < due) {
+    const auto [at, work] = *long_work_.begin();
+    long_work_.erase(long_work_.begin());
+    works_until_ = at + work.until_next_notice();
+    if (now >= allows_for_work_until_) continue;
+    const Rung rung = rung_of_at_least(timing_, waits_per_work_ * work.next_notice());
+    // The second wait is for the requests that have queued up meanwhile.
+    const VirtualTime until = works_until_ + 2 * (wait_on(timing_, rung) + timing_.tick);
+    for_latest_work_ = {rung, round_up(until, timing_.tick)};
+    if (rung >= for_longest_work_.rung_at(now)) for_longest_work_ = for_latest_work_;
+  }
+}
+
+// It goes by the slips, the charges and the guest's notices, so it tells nothing more.
+void ReleaseGate::learn_from_charge(const Slip& slip, VirtualTime now) {
+  const VirtualTime due = due_before(now, slip.rung);
+  const bool was_at_work = due <= works_until_ + timing_.tick ||
+                           (!long_work_.empty() && long_work_.begin()->first < due);
+  if (was_at_work) {
+    waits_per_work_ =
+        now < allows_for_work_until_ ? std::min(2 * waits_per_work_, kMostWaitsPerWork) : 1;
+    allows_for_work_until_ = meter_->paid_at();
+  } else if (kind_ == SlipKind::kLateStep && slip.began >= longest_hold_ends_ &&
+             slip.began - longest_hold_ends_ <= kLastingTroubleReturnsWithin &&
+             wait_on(timing_, slip.rung) <= 2 * stride(timing_)) {
+    TERCET_PROBE("gate: found a trouble lasting");
+    lasting_ = {slip.rung, kNever};
+  }
 }
 
 // A notice that is due and has not come makes its step late. So without a slip, all have come.
@@ -100,11 +138,13 @@ void ReleaseGate::end_slip(VirtualTime now) {
   // A new gateway's first step was on time, so it is no reason to keep an old rung for longer.
   VirtualTime until =
       slip.has_climbed ? hold_length_.begin(now - wait_on(timing_, slip.rung), now) : hold_.until;
+  const bool was_charged = meter_ && meter_->paid_at() > slip.meter_paid_at;
+  if (was_charged) learn_from_charge(slip, now);
   // With short holds, two hosts that stay late would run up the meter's whole debt in a second.
   // Slips to a high rung take long by themselves, and its hold would cost much once they are over.
-  if (meter_ && wait_on(timing_, slip.rung) <= 2 * stride(timing_) &&
-      meter_->paid_at() > slip.meter_paid_at && meter_->owes_half_of_what_is_free(now)) {
-    until = now + kHolds.longest;
+  if (was_charged && wait_on(timing_, slip.rung) <= 2 * stride(timing_) &&
+      meter_->owes_half_of_what_is_free(now)) {
+    until = longest_hold_ends_ = now + kHolds.longest;
   }
   if (now < let_go_by_) until = std::min(until, let_go_by_);
   hold_ = {slip.rung, round_up(std::max({now, until, budget_.within_burst_at()}), timing_.tick)};
@@ -151,7 +191,9 @@ std::optional<VirtualTime> ReleaseGate::next_try(VirtualTime now,
   };
   const Hold for_debt = meter_ ? Hold{meter_->rung(now), meter_->keeps_rung_until(now)} : Hold{};
   return std::max({due_under(hold_), due_under(floor_), due_under(for_queue_),
-                   due_under(for_large_body_), due_under(for_long_output_), due_under(for_debt)});
+                   due_under(for_large_body_), due_under(for_long_output_),
+                   due_under(for_longest_work_), due_under(for_latest_work_), due_under(lasting_),
+                   due_under(for_debt)});
 }
 
 }  // namespace tercet::protocol

@@ -26,6 +26,14 @@
 // makes two calls would then wait that out three times more. Nothing is late once the seat is
 // replaced, so such a hold is cut short. That shows that a seat was down, and is one more slip.
 //
+// Two troubles would be charged again and again, so the gate stops meeting them:
+//
+//   - Hosts that are slower than the guest's clock miss each rung in turn during one long
+//     computation. After one such charge, and until that is paid off, a computation's outputs wait
+//     as long again as it has lasted. Each further charge doubles that.
+//   - Two hosts that stay late miss rung 0 whenever a hold ends. If that happens after the longest
+//     hold, the trouble is *lasting*, and the rung is kept until the Schedule has found it over.
+//
 // So all that the times of release say of the hosts is on which tick each slip began, and on which
 // rung it ended. A slip that outlasts the top rung is tried after each further stride, and its end
 // is charged as a second slip.
@@ -33,9 +41,11 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <optional>
 #include <set>
 
+#include "common/exchange/long_work.h"
 #include "protocol/schedule/leak_meter.h"
 #include "protocol/schedule/remedy_length.h"
 #include "protocol/schedule/slip_budget.h"
@@ -92,6 +102,11 @@ class ReleaseGate {
   // The guest handles a large body from this time on, so its outputs wait longer for a while. That
   // begins only when this time is due: how much sooner a notice had come must not show.
   void note_large_body(VirtualTime at, bool is_long = false) { large_bodies_.emplace(at, is_long); }
+  // Likewise, but this has its effect only once its step has left.
+  void note_long_work(VirtualTime at, const LongWork& work) { long_work_.emplace(at, work); }
+  // Zero, unless the trouble is lasting.
+  Rung lasting_rung() const { return lasting_.rung; }
+  void end_lasting_trouble() { lasting_ = {}; }
   // What made the hosts late will be gone by then. So no hold that has begun by then lasts longer,
   // unless the guest owes more than its burst.
   void let_go_by(VirtualTime time);
@@ -108,10 +123,16 @@ class ReleaseGate {
   Rung held_rung(VirtualTime now) const {
     return std::max({hold_.rung_at(now), floor_.rung_at(now), for_queue_.rung_at(now),
                      for_large_body_.rung_at(now), for_long_output_.rung_at(now),
-                     meter_ ? meter_->rung(now) : 0});
+                     rung_for_work(now), lasting_.rung, meter_ ? meter_->rung(now) : 0});
+  }
+  Rung rung_for_work(VirtualTime now) const {
+    return std::max(for_longest_work_.rung_at(now), for_latest_work_.rung_at(now));
   }
   const Hold& hold() const { return hold_; }
-  std::array<Hold, 2> holds_for_large_bodies() const { return {for_large_body_, for_long_output_}; }
+  // The holds that the guest has brought about by itself.
+  std::array<Hold, 3> own_holds() const {
+    return {for_large_body_, for_long_output_, for_longest_work_};
+  }
   // From the log of an earlier gateway.
   void inherit(const Hold& hold) { hold_ = hold; }
 
@@ -124,10 +145,13 @@ class ReleaseGate {
     bool outlasted_top_rung = false;
     bool is_cause_gone = false;
     VirtualTime meter_paid_at = kNever;  // As it began.
+    VirtualTime began;
   };
 
   VirtualTime due_before(VirtualTime now, Rung rung) const;
   void make_time_for_large_bodies(VirtualTime now);
+  void make_time_for_long_work(VirtualTime due, VirtualTime now);
+  void learn_from_charge(const Slip& slip, VirtualTime now);
   void climb(VirtualTime now);
   void skip_rungs_below_the_meters(VirtualTime now);
   void end_slip(VirtualTime now);
@@ -147,6 +171,14 @@ class ReleaseGate {
   Hold for_large_body_;
   Hold for_long_output_;
   std::set<std::pair<VirtualTime, bool>> large_bodies_;  // Not yet due.
+  std::map<VirtualTime, LongWork> long_work_;            // Likewise.
+  VirtualTime works_until_ = VirtualTime::min();         // At most, unless a further notice comes.
+  int waits_per_work_ = 0;
+  VirtualTime allows_for_work_until_;
+  Hold for_longest_work_;
+  Hold for_latest_work_;
+  VirtualTime longest_hold_ends_ = kNever;  // The last that a charge brought.
+  Hold lasting_;
   VirtualTime let_go_by_;
   VirtualTime may_cut_short_at_ = VirtualTime::min();
 };

@@ -25,6 +25,8 @@ constexpr Duration kStallOfAnUpgrade = 1s;
 constexpr unsigned kLateStepsInASurge = 3;
 constexpr Duration kBetweenLateSteps = 128ms;
 constexpr Duration kRoomForASurge = 512ms;
+// So a lasting trouble is found to be over within 8 s.
+constexpr Duration kBetweenLooksAtTrouble = 4s;
 
 static_assert(static_cast<uint32_t>(Congestion::kLongPause) + 1 == kCongestionCauses);
 
@@ -130,6 +132,7 @@ void Schedule::stamp_ladder(Entry& entry) const {
   const bool follows_a_late_batch =
       timing_.takes_offers() && entry.decisions.empty() && frontier_.first_undecided();
   entry.ladder.has_long_grace = {has_slipped_for_long || follows_a_late_batch ||
+                                 entry.anchor < may_send_late_until_ ||
                                  leak_meter_.owes_half_of_what_is_free(entry.anchor)};
 }
 
@@ -236,7 +239,7 @@ void Schedule::on_cluster_deadline(Duration deadline) {
 }
 
 // In the order in which a tick deals with them.
-const std::array<Schedule::Notice, 4> Schedule::kNotices = {{
+const std::array<Schedule::Notice, 5> Schedule::kNotices = {{
     {[](const Schedule& self, const Hosts& hosts, VirtualTime now) {
        return hosts.can_seal != self.can_seal_ ? now : kNever;
      },
@@ -249,6 +252,8 @@ const std::array<Schedule::Notice, 4> Schedule::kNotices = {{
        return self.admission_.next_look(now, self.may_ask_about_load(now));
      },
      &Schedule::notice_overload},
+    {[](const Schedule& self, const Hosts&, VirtualTime) { return self.asks_of_trouble_at_; },
+     &Schedule::notice_lasting_trouble},
     {[](const Schedule& self, const Hosts&, VirtualTime now) {
        return self.cluster_deadline_.value_or(self.deadline()) != self.deadline() ? now : kNever;
      },
@@ -301,10 +306,7 @@ VirtualTime Schedule::congestion_due(std::optional<Congestion> cause, VirtualTim
 void Schedule::notice_congestion(const Hosts& hosts, VirtualTime now) {
   const std::optional<Congestion> cause = hosts.congestion;
   asks_of_lag_at_ = now + stride(timing_);
-  if (is_metered(rung(now))) {
-    const size_t seats = seats_->count_executed(now - kMaxQuorumLag);
-    leak_meter_.on_answer(LeakQuestion::kCongestion, answer_of(!is_lag(cause), seats), now);
-  }
+  if (is_metered(rung(now))) meter_congestion(cause, now);
   // Hosts that wake from a stall log at once all that they missed, and then have it all to run.
   // That is the same congestion.
   if (congested_ && congested_->cause != cause && !(is_lag(cause) && is_lag(congested_->cause))) {
@@ -319,6 +321,18 @@ void Schedule::notice_congestion(const Hosts& hosts, VirtualTime now) {
     congested_ = {.cause = *cause, .since = now};
   }
   congested_->until = now + stride(timing_);
+}
+
+// A guest that has just paid to hear that two seats are a second late learns nothing from hearing
+// it again. So then that answer is the free one, and each other is charged.
+void Schedule::meter_congestion(std::optional<Congestion> cause, VirtualTime now) {
+  if (was_charged_a_second_late_ && outputs_.is_slipping()) {
+    const bool goes_on = congested_ && is_lag(congested_->cause) && is_lag(cause);
+    return leak_meter_.on_look(LeakQuestion::kCongestion,
+                               !goes_on && cause != Congestion::kHostsBehind, now);
+  }
+  const size_t seats = seats_->count_executed(now - kMaxQuorumLag);
+  leak_meter_.on_answer(LeakQuestion::kCongestion, answer_of(!is_lag(cause), seats), now);
 }
 
 void Schedule::end_congestion(VirtualTime now) {
@@ -377,12 +391,33 @@ Duration Schedule::set_allowance(VirtualTime now) {
 void Schedule::on_late_step_ended(VirtualTime now) {
   const bool follows_another = now - std::exchange(late_step_ended_, now) <= kBetweenLateSteps;
   late_steps_in_a_row_ = follows_another ? late_steps_in_a_row_ + 1 : 1;
+  if (outputs_.lasting_rung() > 0 && asks_of_trouble_at_ == kNever) {
+    seats_->take_rung_needed();
+    asks_of_trouble_at_ = round_up(now + kBetweenLooksAtTrouble, timing_.tick);
+  }
   if (is_overloaded()) {
     set_allowance(now);
   } else if (late_steps_in_a_row_ >= kLateStepsInASurge && admission_.budget().sees_a_surge(now)) {
     outputs_.make_room(
         {rung_within(timing_, kRoomForASurge), round_up(now + kRoomForASurge, timing_.tick)});
   }
+}
+
+// One host can choose which look ends the trouble, and nothing else, so only that one is charged.
+// A guest that could not afford it comes down unasked, and so does one that Admission looks after.
+void Schedule::notice_lasting_trouble(const Hosts&, VirtualTime now) {
+  if (!is_overloaded() && !leak_meter_.owes_a_wait(now)) {
+    const Rung needed = seats_->take_rung_needed();
+    const bool is_over = needed == 0 || needed + 1 < outputs_.lasting_rung();
+    leak_meter_.on_look(LeakQuestion::kCongestion, is_over, now);
+    asks_of_trouble_at_ = round_up(now + kBetweenLooksAtTrouble, timing_.tick);
+    if (!is_over) return;
+    budget_.charge(SlipKind::kResumption, now);
+    budget_.note_size(SlipKind::kResumption, now, 0);
+    leak_meter_.waive_wait();
+  }
+  outputs_.end_lasting_trouble();
+  asks_of_trouble_at_ = kNever;
 }
 
 // The cluster's deadline follows its hosts' pace, so it could carry a signal like any other slip.
@@ -419,16 +454,18 @@ bool Schedule::is_metered(const std::optional<ReleaseGate::Try>& attempt) const 
 
 VirtualTime Schedule::judge(VirtualTime anchor, std::invocable auto judging) {
   const bool was_slipping = outputs_.is_slipping();
-  const auto holds_before = outputs_.holds_for_large_bodies();
+  const auto holds_before = outputs_.own_holds();
   const VirtualTime due = judging();
   for (size_t kind = 0; kind < holds_before.size(); ++kind) {
-    const auto hold = outputs_.holds_for_large_bodies()[kind];
+    const auto hold = outputs_.own_holds()[kind];
     if (hold.until == holds_before[kind].until) continue;
     held_.add_standing_wait(
         {std::max(anchor + held_.least_delay(), holds_before[kind].until), hold.until},
         wait_on(timing_, hold.rung));
   }
-  if (outputs_.is_slipping() && !was_slipping) asks_of_lag_at_ = anchor + stride(timing_);
+  // Just after each of the gate's later tries, whose answer may settle this one's.
+  if (outputs_.is_slipping() && !was_slipping)
+    asks_of_lag_at_ = anchor + stride(timing_) + timing_.tick;
   if (outputs_.is_slipping()) {
     held_.begin(HoldCause::kLateStep, anchor + held_.least_delay());
   } else {
@@ -471,11 +508,13 @@ VirtualTime Schedule::judge_outputs(VirtualTime now, VirtualTime oldest_held, Vi
   const bool was_slipping = outputs_.is_slipping();
   const VirtualTime due = outputs_.advance(now, marks);
   TERCET_CHECK(due <= marks.settled);
+  if (outputs_.last_try()) was_charged_a_second_late_ = false;
   if (const auto& attempt = outputs_.last_try(); is_metered(attempt)) {
     const size_t seats =
-        seats_->count_completed(attempt->due, frontier_.last_needed_for(attempt->due));
-    leak_meter_.on_try(LeakQuestion::kStep, answer_of(attempt->has_come, seats), now,
-                       attempt->rung);
+        answer_of(attempt->has_come,
+                  seats_->count_completed(attempt->due, frontier_.last_needed_for(attempt->due)));
+    leak_meter_.on_try(LeakQuestion::kStep, seats, now, attempt->rung);
+    was_charged_a_second_late_ = seats == 1 && wait_on(timing_, attempt->rung) >= kMaxQuorumLag;
   }
   if (oldest_held < due) is_unseen_ = false;
 

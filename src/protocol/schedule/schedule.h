@@ -63,6 +63,8 @@ class Schedule {
     virtual size_t count_logged(VirtualTime due) const = 0;
     // How many have run every entry from before `due`.
     virtual size_t count_executed(VirtualTime due) const = 0;
+    // The lowest rung that nearly all second copies have met since this was last asked.
+    virtual Rung take_rung_needed() = 0;
 
    protected:
     ~Seats() = default;
@@ -74,7 +76,7 @@ class Schedule {
 
   // The LeakMeter's debt, from the guest's tenant or from the last gateway's report.
   void inherit_leak_debt(Duration debt, VirtualTime now);
-  void meter_leak_through(const Seats& seats) { seats_ = &seats; }
+  void meter_leak_through(Seats& seats) { seats_ = &seats; }
 
   // The log.
 
@@ -91,6 +93,8 @@ class Schedule {
 
   // The gateway itself has been frozen until this tick, so a jump of the clock is no host's doing.
   void on_thawed(VirtualTime now) { thawed_in_ = now; }
+  // It is short of CPU, and may well send its next entries too late for the hosts' usual grace.
+  void on_gateway_stalled(VirtualTime now) { may_send_late_until_ = now + 2s; }
 
   // What the hosts do.
 
@@ -124,6 +128,7 @@ class Schedule {
   void on_voted(VirtualTime made, VirtualTime now) { outputs_.note_arrival(made, now); }
   // Two replicas have given notice of one.
   void on_large_body(VirtualTime at, bool is_long) { outputs_.note_large_body(at, is_long); }
+  void on_long_work(VirtualTime at, const LongWork& work) { outputs_.note_long_work(at, work); }
   // The replies and log lines from this step on are not kept, for one stride.
   void on_overflow(VirtualTime step);
   // Judges the step `now`, during the tick whose anchor is `anchor`. Outputs that were made before
@@ -155,7 +160,7 @@ class Schedule {
   Admission& admission() { return admission_; }
   Rung rung(VirtualTime now) const { return outputs_.rung(now); }
   Duration wait_for_leak_debt(VirtualTime now) const {
-    return wait_on(timing_, leak_meter_.rung(now));
+    return wait_on(timing_, std::max(leak_meter_.rung(now), outputs_.rung_for_work(now)));
   }
   unsigned slowdown(VirtualTime now) const { return governor_.slowdown(now); }
   VirtualTime has_full_speed_at() const { return governor_.has_full_speed_at(); }
@@ -185,7 +190,7 @@ class Schedule {
     VirtualTime (*due)(const Schedule&, const Hosts&, VirtualTime now);
     void (Schedule::*take)(const Hosts&, VirtualTime now);
   };
-  static const std::array<Notice, 4> kNotices;
+  static const std::array<Notice, 5> kNotices;
 
   void note(const Entry& entry);
   void stamp_ladder(Entry& entry) const;
@@ -196,12 +201,14 @@ class Schedule {
   void notice_quorum(const Hosts& hosts, VirtualTime now);
   void notice_congestion(const Hosts& hosts, VirtualTime now);
   VirtualTime congestion_due(std::optional<Congestion> cause, VirtualTime now) const;
+  void meter_congestion(std::optional<Congestion> cause, VirtualTime now);
   void end_congestion(VirtualTime now);
   void notice_overload(const Hosts& hosts, VirtualTime now);
   bool may_ask_about_load(VirtualTime now) const;
   Duration set_allowance(VirtualTime now);
   void make_room_for_queue(Duration length, VirtualTime now);
   void on_late_step_ended(VirtualTime now);
+  void notice_lasting_trouble(const Hosts& hosts, VirtualTime now);
   void notice_deadline(const Hosts& hosts, VirtualTime now);
   VirtualTime judge(VirtualTime anchor, std::invocable auto judging);
   VirtualTime judge_outputs(VirtualTime now, VirtualTime oldest_held, VirtualTime unsaved);
@@ -215,7 +222,7 @@ class Schedule {
   ReleaseGate acknowledgements_{timing_, budget_, SlipKind::kLateSave, &leak_meter_};
   ReleaseGate archive_gate_{timing_, budget_, SlipKind::kLateArchive};
   Frontier frontier_{timing_.tick};
-  const Seats* seats_ = nullptr;
+  Seats* seats_ = nullptr;
   HeldSpans held_{timing_.tick};
   Timetable timetable_{timing_};
   SpeedGovernor governor_;
@@ -234,7 +241,9 @@ class Schedule {
   std::multimap<VirtualTime, PendingSlip> pending_;  // By step.
   std::optional<VirtualTime> last_late_median_;
   std::optional<Congested> congested_;
-  VirtualTime asks_of_lag_at_;  // While the gate slips, once in each stride.
+  VirtualTime asks_of_lag_at_;               // While the gate slips, once in each stride.
+  bool was_charged_a_second_late_ = false;   // The gate's last try.
+  VirtualTime asks_of_trouble_at_ = kNever;  // While that is lasting.
   std::optional<Duration> cluster_deadline_;
   std::optional<VirtualTime> stopped_until_;
   bool can_seal_ = false;  // On the last tick.
@@ -244,6 +253,7 @@ class Schedule {
   bool is_excused_ = false;  // Until the epoch's first resumption.
   VirtualTime excused_before_;
   std::optional<VirtualTime> thawed_in_;
+  VirtualTime may_send_late_until_;
 };
 
 }  // namespace tercet::protocol

@@ -128,6 +128,7 @@ class ScheduledPolicy final : public ReleasePolicy, private Schedule::Seats {
     // A seat that the guest's rung leaves time for is not late, and decides no slip.
     const Duration allowed =
         entry.ladder.deadline + wait_on(timing_, schedule_.state(entry.anchor).rung);
+    meter_.set_deadline(entry.ladder.deadline);
     meter_.count(tracker_.quorum().seats, allowed, clock_.virtual_time(now));
     // A queue is not the machines' pace, and the cluster's deadline should not follow it.
     if (schedule_.admission().has_had_a_queue(entry.anchor)) meter_.forget_second_copies();
@@ -234,6 +235,7 @@ class ScheduledPolicy final : public ReleasePolicy, private Schedule::Seats {
     const Index needed = last_entry_before(due);
     return count_seats([&](const Replicator& seat) { return seat.executed() >= needed; });
   }
+  Rung take_rung_needed() override { return meter_.take_rung_needed(); }
 
   // While a seat is down nothing is delivered, whatever one of the others does.
   size_t count_seats(std::predicate<const Replicator&> auto has_come) const {

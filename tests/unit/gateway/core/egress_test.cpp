@@ -88,6 +88,22 @@ TEST_F(EgressTest, ChargesAnOutputThatIsVotedAfterItsStepHasLeft) {
   EXPECT_EQ(slips(), 1u);
 }
 
+TEST_F(EgressTest, ChargesNothingForAStepThatAStalledGatewayHasYetToJudge) {
+  schedule.on_executed(1, start + 1s);
+  world.scheduler.run_for(990ms);
+  schedule.on_executed(1, {});
+  world.scheduler.run_for(100ms);
+  // Work is expected at 1.1 s, but the gateway stalls before it has set its timer for that.
+  schedule.on_executed(1, start + 1100ms);
+  world.scheduler.run_for(200ms);
+  egress.poll();
+  schedule.on_executed(1, {});
+  hold(100ms);
+  world.scheduler.run_for(1s);
+  EXPECT_EQ(left.size(), 1u);
+  EXPECT_EQ(slips(), 0u);
+}
+
 TEST_F(EgressTest, DropsWholeStepsForAFixedTimeWhenItHoldsTooMuch) {
   for (const Duration made : {0ms, 1ms, 5ms, 6ms}) hold(made, large.size());
   hold(100ms, 1, OutputKind::kLog);

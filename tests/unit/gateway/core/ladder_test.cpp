@@ -137,11 +137,22 @@ TEST_F(GatewayFailures, DoNotCostAHighRungAgain) {
   EXPECT_LT(time_a_call(), 100ms);
 }
 
+TEST_F(GatewayFailures, DoNotCostAHighRungAgainAfterAFewStallsOfTwoHosts) {
+  if (test::tested_format() == Format::kThird) GTEST_SKIP() << "needs the meter of format 4";
+  for (int each = 0; each < 5; ++each) {
+    comes_to([](const GuestReport& guest) { return guest.rung == 0; });
+    stall_under_load(1800ms);
+    send_steadily(400ms);
+  }
+  fail_over();
+  EXPECT_LT(time_a_call(), 100ms);
+}
+
 // The leak meter charges stalls of only two hosts. That debt outlasts them, and the gateway too.
-TEST_F(GatewayFailures, OpenBugDoNotCostAHighRungAgainAfterStallsOfTwoHosts) {
+TEST_F(GatewayFailures, OpenBugDoNotCostAHighRungAgainAfterManyStallsOfTwoHosts) {
   if (test::tested_format() == Format::kThird) GTEST_SKIP() << "needs the meter of format 4";
   bool always_came_down = true;
-  for (int stall = 0; stall < 5; ++stall) {
+  for (int stall = 0; stall < 12; ++stall) {
     always_came_down &= comes_to([](const GuestReport& guest) { return guest.rung == 0; });
     stall_under_load(1800ms);
     send_steadily(400ms);

@@ -94,6 +94,27 @@ TEST(PollerTest, WaitingForBulkLeavesTheOtherSocketsForTheNextWait) {
   while (requests == 0) poller.wait(RealTime{});
 }
 
+TEST(PollerTest, SaysThatUrgentSocketsAreReadOnceEachHasHadItsTurnThoughAllStayBusy) {
+  Poller poller;
+  std::array<int, 4> turns{};
+  const auto take_turn = [&](size_t socket) {
+    return [&turns, socket] {
+      ++turns.at(socket);
+      std::this_thread::sleep_for(1ms);  // So one wait serves only one.
+    };
+  };
+  const Busy client(poller, party_of(GuestId{1}), take_turn(0));
+  const Busy first(poller, Party::kUrgent, take_turn(1));
+  const Busy second(poller, Party::kUrgent, take_turn(2));
+  const Busy third(poller, Party::kUrgent, take_turn(3));
+  const RealTime time = real_now();
+  for (int waits = 0; !poller.has_read_urgent_until(time); ++waits) {
+    ASSERT_LT(waits, 20);
+    poller.wait(RealTime{});
+  }
+  EXPECT_GT(std::min({turns[1], turns[2], turns[3]}), 0);
+}
+
 TEST(PollerTest, ALoopThatKeepsBulkApartReadsTheOtherSocketsOnlyForATimer) {
   EventLoop loop;
   loop.poller().keep_bulk_apart();
