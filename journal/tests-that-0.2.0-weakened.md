@@ -10,6 +10,9 @@ An outside reading of 7e8ce1c3 listed the fault tests that had been loosened sin
 | K124 | A bad request costs a concurrent server only that request | **Fails** | It was already back, as `test_a_request_that_crashes_after_another_was_answered_does_not_halt_a_server`, and a known issue. |
 | K125 | A zone is lost, with twice the costs of CPU | **Fails** in both seeds: guests still wait after 30 s. | `sim.open-bug.zone-lost-with-less-cpu`, and a known issue. The halved one stays, for it catches a planted bug. |
 | K128 | Attacks of 60 and 6 minutes, not 10 and 3 | Both pass, with 35 and 23 bits. | As they were. They take 247 and 86 s on a busy core. |
+| K132 | After slow disks a guest is back on rung 0, and replies within 53 ms. | **Fails**, 3 times of 3 on real processes: it is not back after 60 s. | `AMinuteAfterSlowDisks.OpenBugAGuestIsBackOnRungZero`, and a known issue (K96). It is in simulated time, since on real processes the machine decides the debt. `comes-down` stays less strict. |
+| K134 | Two slow disks move over 50 of a scheduled guest's medians, round after round. | **Fails**, 3 times of 3: within 60 s, twice no median moved, and once the rung stayed high. | `AMinuteAfterSlowDisks.OpenBugTheyMoveTheMedianAgain`, likewise |
+| K138 | The archive's batches, for a guest of format 3 | Two tests pass. The third **fails**: a lone request of 512 KiB waits for the period of 250 ms. | They run in formats 3, 4 and 5, where they ran only in 4. That one demand is expected to fail in 3, and is a known issue. Its cause is not traced. |
 
 ## Run as they were, and not put back
 
@@ -27,11 +30,10 @@ An outside reading of 7e8ce1c3 listed the fault tests that had been loosened sin
 | --- | --- |
 | K126 | Less strict, and it excuses a bug: K26, a known issue. The old rule would fail whenever a kill happened to meet a call, so it can have no mark. |
 | K131, K139 | Less strict. They follow the meter's rules, which replaced those of the ladder that they checked. The 8 bits that a change of gateway may forgive are a real gap, within the known issue of gateways' failures. |
-| K132 | Less strict, and it excuses a bug: K96, a known issue. On real processes the debt depends on the machine. The first demand of the open test above is the old one, in simulated time. |
-| K134, K135 | Less strict. A busy machine can put the guest on a rung that covers the slow hosts. The 50 late medians are still demanded with `--release at-once`, and the long run has the scheduled probe. |
+| K129 | Nothing to put back: the story is as it was, and guards against the return of a slowdown for overruns. It has no control, so nothing shows that it could fail. Whether the spy's clock understates a leak was not checked. |
+| K135 | Less strict. A busy machine can put the guest on a rung that covers the slow hosts. The 50 late medians are still demanded with `--release at-once`, and the long run has the scheduled probe. |
 | K136 | The old rule knew no fourth seat. With three it is as strict. Leaving out guests whose fourth replica is being built excuses K86, a known issue. |
 | K137 | The old rule was wrong: a copy carries out what was saved but unanswered, at its own time. |
-| K138 | Less strict: nothing tests the archive's batches for a guest of format 3. Why that failed is not traced. |
 | K140 | [The old test was wrong](bugs/a-snapshot-of-a-half-undone-crash.md). It skips only snapshots that no host takes. |
 | K141 | [Each old scene was wrong](forty-one-seeds.md): it had no lawful placement, or its control could show nothing, or it gave its own request up. The one more move is allowed only after a race. |
 | K143 | The site's one refusal protects a guest that a move has restored. The 600 ms have a new test, which demands that nothing be refused. Node agrees on the stream. The napping guest's 86 results are not traced, and only a busy machine shows them. |

@@ -326,10 +326,13 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 
 These include bugs that their mends caused. [The known issues](../../README.md#known-issues) say what is left of each.
 
+- [A 202 hid a refused key](a-202-hid-a-refused-key.md)
 - [A broken host could exhaust other nodes' memory](a-broken-host-exhausted-other-nodes.md)
 - [A deployment took a name that only hosts knew](a-deployment-took-a-name-that-only-hosts-knew.md)
+- [A former host foresaw a guest's random bytes](a-former-host-foresaw-random-bytes.md)
 - [A sound fourth seat was retired after a slow request](a-fourth-seat-was-retired-after-a-slow-request.md)
 - [A key lets an upgrade empty a ledger](a-key-lets-an-upgrade-empty-a-ledger.md)
+- [A move forgot those who awaited the archive](a-move-forgot-those-who-awaited-the-archive.md)
 - [A rebuild did not wait for its witnesses](a-rebuild-did-not-wait-for-its-witnesses.md)
 - [A storm of connections shut other clients out](a-storm-of-connections-shut-others-out.md)
 - [A ticket for one file opened all](a-ticket-for-one-file-opened-all.md)
@@ -340,6 +343,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [An outage of archivers widens the loss of a site](archivers-outage-widens-a-sites-loss.md)
 - [Async timer pays again and again](async-timer-pays-again-and-again.md)
 - [A bank that asked late got no certificate](bank-that-asks-late-gets-no-certificate.md)
+- [`tercet bench` kept its own storm of retries going](bench-keeps-its-own-storm-going.md)
 - [A broken link left an archive's rot unmended](broken-link-leaves-an-archives-rot-unmended.md)
 - [Many open calls stalled a failover or a move](bulk-calls-prolong-a-failover.md)
 - [A burst of calls garbled approvals](burst-of-calls-garbles-approvals.md)
@@ -355,9 +359,11 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A crashed import exhausted the hosts' memory](crashed-import-exhausts-the-hosts.md)
 - [A damaged module doomed later guests](damaged-module-dooms-later-guests.md)
 - [Dead merchants' names failed the bank's calls](dead-merchants-names-fail-the-banks-calls.md)
+- [Debugging sections stretched a failover](debug-sections-stretch-a-failover.md)
 - [A deployment before a rebuild took a lost name](deploy-before-a-rebuild-takes-a-lost-name.md)
 - [Drain calls the last copies no replicas](drain-calls-the-last-copies-no-replicas.md)
 - [Drain misses a quarantined guests seats](drain-misses-a-quarantined-guests-seats.md)
+- [A drain never ended on a starved machine](drain-never-ends-on-a-starved-machine.md)
 - [An emptied archiver stranded a restore](emptied-archiver-strands-a-restore.md)
 - [A store's ordinary failures blocked every restore from S3](empty-page-of-s3-blocks-the-copy-and-the-restore.md)
 - [The end of an overlap split the replicas](end-of-overlap-splits-the-replicas.md)
@@ -393,6 +399,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A large result gave clients each other's replies](large-result-gives-clients-each-others-replies.md)
 - [An archiver took its own copy in S3 for another's](late-put-stops-the-s3-copy.md)
 - [leaders-death-amid-replace-leaves-no-guest](leaders-death-amid-replace-leaves-no-guest.md)
+- [A learner asked the frozen host for its module](learner-asks-the-frozen-host-first.md)
 - [A listening server lost a call's result](listening-server-loses-a-calls-result.md)
 - [Log file lets an upgrade empty a ledger](log-file-lets-an-upgrade-empty-a-ledger.md)
 - [A long host name failed a neighbour's payment](long-host-name-fails-a-neighbours-payment.md)
@@ -433,6 +440,8 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [Six gaps in the first record of withdrawals](open-namesake-opens-a-restored-ledger.md)
 - [Overdue timers fired in the order of their names](overdue-timers-fire-out-of-order.md)
 - [An overlap charges and does not book](overlap-charges-and-does-not-book.md)
+- [An overlap drops work after four calls in all](overlap-drops-all-but-four-captures.md)
+- [An overlap gets round a lock, and runs a job twice](overlap-gets-round-a-lock.md)
 - [An overlap kept an old job running](overlap-keeps-an-old-job-running.md)
 - [An overlap goes ahead where it is unsafe](overlap-takes-what-the-old-program-needs.md)
 - [Overlap waits for a long report](overlap-waits-for-a-long-report.md)
@@ -458,9 +467,11 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [replace-deletes-a-guest-it-cannot-start](replace-deletes-a-guest-it-cannot-start.md)
 - [replace-deletes-payments-of-absent-hosts](replace-deletes-payments-of-absent-hosts.md)
 - [A restart reordered answered requests](restart-reorders-answered-requests.md)
+- [Hosts that had restarted delayed a later failover](restarted-hosts-delay-a-later-failover.md)
 - [A resting gateway neither served nor refused](resting-gateway-neither-serves-nor-refuses.md)
 - [A restore amid an overlap booked no charge](restore-amid-overlap-books-no-charge.md)
 - [A restore fired timers early](restore-fires-timers-early.md)
+- [A restore held up a neighbour's replacement](restore-holds-up-a-neighbours-replacement.md)
 - [A restore took an older guest of the name](restore-takes-an-older-namesake.md)
 - [A restored guest repeated its random keys](restored-guest-repeats-its-random-keys.md)
 - [A restored guest's standby fetched four copies](restored-standby-fetches-four-copies.md)
@@ -477,6 +488,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [Rust scan undoes its own writes](rust-scan-undoes-its-own-writes.md)
 - [Rust's timers got every upgrade refused](rust-timers-get-every-upgrade-refused.md)
 - [A restore from S3 brought a stopped guest back](s3-revives-a-stopped-guest-with-an-old-ledger.md)
+- [Seats in one zone confirmed inputs](seats-in-one-zone-confirmed-inputs.md)
 - [A second move lost open calls](second-move-loses-open-calls.md)
 - [Setting under a table opens a guest](setting-under-a-table-opens-a-guest.md)
 - [A sibling saw its caller's host name in its URL](sibling-gets-its-callers-url.md)
@@ -504,6 +516,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [One tenant's builds filled every archiver](tenants-churn-fills-the-archivers.md)
 - [Tenants' holds stalled a failover](tenants-holds-stall-a-failover.md)
 - [Two old disks pass for current ones (K18)](two-old-disks-pass-for-current.md)
+- [The note of a restore with no answer was ignored after a lost etcd](unanswered-note-is-ignored-after-a-lost-etcd.md)
 - [An unanswered restore left no note](unanswered-restore-leaves-no-used-note.md)
 - [An undone upgrade killed an old program](undone-upgrade-kills-an-old-program.md)
 - [An undone upgrade stranded a fourth replica (K43)](undone-upgrade-strands-a-fourth-replica.md)
@@ -511,6 +524,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [An archiver that hosts could not reach hung a restore](unreachable-archiver-hangs-a-restore.md)
 - [A webhook that no gateway would send was committed](unsendable-webhook-is-committed.md)
 - [A repeat with no signature got a signer's reply](unsigned-repeat-gets-a-signers-reply.md)
+- [A guest that never started hid its namesake](unstarted-guest-hides-its-namesake.md)
 - [A fork from before `--allow-call` charged twice](until-before-allow-call-charges-twice.md)
 - [A restore brought back a withdrawn token or secret](until-brings-a-withdrawn-token-back.md)
 - [`--until` went by one gateway's calendar](until-goes-to-the-wrong-moment.md)
@@ -518,6 +532,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [An unused key was perhaps carried out](unused-key-is-perhaps-carried-out.md)
 - [An update of libc stopped hosts compiling](update-of-libc-stops-hosts-compiling.md)
 - [Upgrade drops a captures result](upgrade-drops-a-captures-result.md)
+- [An upgrade drops a function of Go's `time.AfterFunc`](upgrade-drops-a-go-after-func.md)
 - [An upgrade dropped a Go call that waited its turn](upgrade-drops-a-go-call-that-waits-its-turn.md)
 - [An upgrade drops unmarked work](upgrade-drops-unmarked-work.md)
 - [The guide restarted a missing unit](upgrade-guide-restarts-a-missing-unit.md)

@@ -6,7 +6,7 @@ import { internal, native, refusal, unnoted } from "./native.js";
 import { STATUS_TEXTS } from "./status_texts.js";
 import { checkNoTransaction, timerInHand } from "./store.js";
 import { URL } from "./url.js";
-import { beginWait, endWait, refuseUpgradeIfJobCalls } from "./work.js";
+import { beginCall, endCall, enterTask, refuseUpgradeIfJobCalls } from "./work.js";
 
 // The longest that Tercet allows.
 const TIMEOUT_MS = 60_000;
@@ -20,7 +20,7 @@ export function onCallResult(id, status, lines, body) {
   openCalls.delete(id);
 }
 
-// The guest's clock runs through a pause of the cluster, in which a call cannot leave. The gateway
+// The guest's clock runs while the schedule holds a call back, which can take 2 s. The gateway
 // times a call from when it sends it, and always brings a result. So it is told the time until `due`,
 // and its result decides whether the call has timed out. Any other abort ends the wait at once.
 function call({ method, url, lines, content }, signal, due) {
@@ -33,9 +33,10 @@ function call({ method, url, lines, content }, signal, due) {
     if (id < 0) throw refusal("call", id);
     const abort = () => hasTimedOut(signal) || reject(signal.reason);
     signal?.addEventListener("abort", abort);
-    const isWork = beginWait();
+    const origin = beginCall(method);
     openCalls.set(id, (result) => {
-      endWait(isWork);
+      endCall(method, origin);
+      enterTask(origin);
       signal?.removeEventListener("abort", abort);
       if (result.status !== 0) return resolve(result);
       timeOutIfDue(signal);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/membership/site_id.h"
 #include "cluster/records/keys.h"
 #include "common/base/format_rules.h"
 #include "controller/policy/gateway_policy.h"
@@ -50,10 +51,13 @@ GuestStatus StatusReporter::describe_without_yields(const Guest& guest) const {
   } else if (health_.is_orphan(guest)) {
     report.reason = fmt::format("gateway {} is down: start it, or another", assignment.gateway);
     if (may_have_open_calls(guest) && !format_rules::sends_calls_at_most_once(state_.format()))
-      report.reason +=
-          ". One of format 3 would send its open calls again, and gets it only by `tercet move`";
+      report.reason += ". One of format 3 would send its open calls again, and so does not get it";
   } else if (guest.report) {
     report = *guest.report;
+    if (assignment.is_in_one_zone && report.state == GuestState::kServing) {
+      report.state = GuestState::kPaused;
+      report.reason = "all its seats are in one zone, so requests wait until one has moved";
+    }
   }
   status.state = report.state;
   status.reason = report.reason;
@@ -113,7 +117,7 @@ Outcome<GuestStatus> StatusReporter::guest_status(const std::string& name) const
 }
 
 Status StatusReporter::status_of(const Tenant& tenant) const {
-  Status status;
+  Status status{.site = cluster::site_id(mirror_)};
   for (const Guest* guest : state_.list_guests_of(tenant))
     status.guests.push_back(describe(*guest));
   for (const auto& [name, guest] : state_.quarantined()) {
@@ -130,6 +134,7 @@ bool StatusReporter::is_up(Role role, const std::string& id) const {
 StatusSnapshot StatusReporter::snapshot(const ControllerRecord& self) const {
   Status status = status_of_nodes(self);
   status.quotas = shares_.status();
+  status.site = cluster::site_id(mirror_);
   status.etcd_silence = chain_.silence();
   status.format = state_.format();
   status.damaged_records = damaged_.all();
