@@ -213,6 +213,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [What is withdrawn stays withdrawn](what-is-withdrawn-stays-withdrawn.md): records that outlast etcd, and fingerprints of what was taken away.
 - [Weaknesses that stand](weaknesses-that-stand.md): which of them let one tenant, client or host harm another's guest.
 - [What no gateway can know](what-no-gateway-can-know.md): the open bugs in which two runs look alike.
+- [A quiet guest on a starved gateway](a-quiet-guest-on-a-starved-gateway.md): where it waits.
 
 ## Knowing that it works
 

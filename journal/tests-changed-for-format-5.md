@@ -23,6 +23,7 @@ A model that wrote none of these changes read every removed or changed line of `
 | `ClusterTest.close` | Partners answer their held calls before `tercet down`. | No assertion changed, and it spares a minute. But tests no longer end, in passing, with a stop amid open calls. |
 | Two overlaps of `teller-go` | Their lock is a channel, and not a mutex. | Their checks are the same, but **the workload changed so that they still pass**. With a mutex the program no longer overlaps, which is weaker than P94, and prevents a double charge. Two new tests demand both sides of that. |
 | K14's open test | It now needs a pause. | Justified: the idle case is mended. What is left is still expected to fail. |
+| `…DoNotCostAHighRungAgainAfterStallsOfTwoHosts` | It is two tests. A plain one has its five stalls, and the open one has twelve. | The third model read this too. The plain one is **less strict** than the original: it waits for rung 0 between stalls, but does not demand it. So the original is not yet back. The open one keeps both demands. |
 
 Also, `promises.roll` started only from format 3. `promises.roll.from-format-4` now starts from 0.2.0.
 

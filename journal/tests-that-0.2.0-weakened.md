@@ -6,7 +6,7 @@ An outside reading of 7e8ce1c3 listed the fault tests that had been loosened sin
 
 | row | test | result as it was | now |
 | --- | --- | --- | --- |
-| | `DoNotCostAHighRungAgain`, with two hosts stalled and not three | **Fails.** After two stalls the guest owes 35 bits and stays off rung 0. After five, a new gateway's first reply takes 529 ms, where 100 are allowed. | `OpenBugDoNotCostAHighRungAgainAfterStallsOfTwoHosts`, and a known issue. Its scene reaches a wait of 512 ms, not 1,500. It is skipped in format 3, where only one of its two demands fails. |
+| | `DoNotCostAHighRungAgain`, with two hosts stalled and not three | **Fails.** After two stalls the guest owes 35 bits and stays off rung 0. After five, a new gateway's first reply takes 529 ms, where 100 are allowed. | `OpenBugDoNotCostAHighRungAgainAfterManyStallsOfTwoHosts`, and a known issue. Since [a mend](bugs/ladder-strands-a-guest.md) it has twelve stalls. Its scene reaches a wait of 512 ms, not 1,500. It is skipped in format 3, where only one of its two demands fails. |
 | K124 | A bad request costs a concurrent server only that request | **Fails** | It was already back, as `test_a_request_that_crashes_after_another_was_answered_does_not_halt_a_server`, and a known issue. |
 | K125 | A zone is lost, with twice the costs of CPU | **Fails** in both seeds: guests still wait after 30 s. | `sim.open-bug.zone-lost-with-less-cpu`, and a known issue. The halved one stays, for it catches a planted bug. |
 | K128 | Attacks of 60 and 6 minutes, not 10 and 3 | Both pass, with 35 and 23 bits. | As they were. They take 247 and 86 s on a busy core. |

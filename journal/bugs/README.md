@@ -340,6 +340,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [An order waited for a dead leader](an-order-waited-for-a-dead-leader.md)
 - [An answered webhook was sent again](answered-webhook-is-sent-again.md)
 - [archive-restore-regains-a-withdrawn-origin](archive-restore-regains-a-withdrawn-origin.md)
+- [With `--archive all`, saved requests got 504 and no 202](archived-guest-withholds-its-202s.md)
 - [An outage of archivers widens the loss of a site](archivers-outage-widens-a-sites-loss.md)
 - [Async timer pays again and again](async-timer-pays-again-and-again.md)
 - [A bank that asked late got no certificate](bank-that-asks-late-gets-no-certificate.md)
@@ -352,6 +353,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A call carried another Host header](call-carries-another-host-header.md)
 - [Calls had no User-Agent](calls-have-no-user-agent.md)
 - [`tercet calls` printed a secret](calls-prints-a-secret.md)
+- [A chunked upload got 408 in a line of 2.5 s](chunked-upload-gets-408-in-a-short-line.md)
 - [A continuation halted on one bad request](continuation-halts-on-one-bad-request.md)
 - [`--continue` took any backup of format 3](continue-takes-an-old-releases-hourly-backup.md)
 - [`--continue` took one file twice](continue-takes-one-file-twice.md)
@@ -395,6 +397,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [JavaScript garbled a timer's name](javascript-garbles-a-timers-name.md)
 - [A JavaScript scan skipped a key that was written just ahead of it](javascript-scan-skips-a-key-ahead.md)
 - [The task of a JavaScript timer cannot call](javascript-timers-task-cannot-call.md)
+- [One trouble of two hosts was charged many times](ladder-strands-a-guest.md)
 - [A large ledger never regained its fourth replica](large-ledger-never-regains-its-fourth-replica.md)
 - [A large result gave clients each other's replies](large-result-gives-clients-each-others-replies.md)
 - [An archiver took its own copy in S3 for another's](late-put-stops-the-s3-copy.md)
@@ -420,6 +423,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A move lost an origin that a former namesake had given up](move-drops-an-origin-of-a-former-namesake.md)
 - [A move let two seats decide for longer](move-lets-two-seats-decide-for-longer.md)
 - [Move throws away the last copy](move-throws-away-the-last-copy.md)
+- [A move turned a sibling's 503 into a timeout](move-turns-a-passed-on-503-into-a-timeout.md)
 - [A move turned a sibling's decline into a timeout](move-turns-a-siblings-decline-into-unknown.md)
 - [A new guest pushed out the backups of a tenant's stopped one](namesake-deletes-a-tenants-backups.md)
 - [A guest that was deployed just after a rebuild was stopped with no archive](new-guest-after-a-rebuild-is-stopped-unarchived.md)
@@ -475,6 +479,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A restore took an older guest of the name](restore-takes-an-older-namesake.md)
 - [A restored guest repeated its random keys](restored-guest-repeats-its-random-keys.md)
 - [A restored guest's standby fetched four copies](restored-standby-fetches-four-copies.md)
+- [A result stopped a guest's outputs while a replica was down](result-stops-outputs-with-a-replica-down.md)
 - [A result waited for more room than was kept for it](result-waits-for-room-it-does-not-need.md)
 - [A returning controller deposed healthy gateways](returning-controller-deposes-healthy-gateways.md)
 - [Revocations that passed no guard](revocations-that-passed-no-guard.md)
@@ -495,6 +500,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A sibling's reads evicted clients' replies](siblings-reads-evict-clients-replies.md)
 - [A gateway that stopped dropped approvals and replies](sigterm-drops-approvals-that-nobody-has-asked-for.md)
 - [A stopping gateway dropped results that it had yet to hand over](sigterm-drops-results-not-yet-handed-over.md)
+- [A silent fourth seat stalled a move](silent-fourth-seat-stalls-a-move.md)
 - [A site's restore dropped a call to a sibling](site-restore-drops-a-call-to-a-sibling.md)
 - [A site's restore failed calls between guests](site-restore-fails-calls-between-guests.md)
 - [`restore --site` left a guest out](site-restore-leaves-a-guest-out.md)
@@ -507,11 +513,13 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A slow partner turned the clock back](slow-partner-turns-the-clock-back.md)
 - [A small guest's backup was refused](small-guests-backup-is-refused.md)
 - [Spare old controller charges twice](spare-old-controller-charges-twice.md)
+- [A starved gateway charged its guests](starved-gateway-charges-its-guests.md)
 - [The status and a roll took a broken etcd for whole](status-hides-a-dead-etcd.md)
 - [stop-after-a-rebuild-skips-the-archive](stop-after-a-rebuild-skips-the-archive.md)
 - [A second command spoilt the file of `stop --backup`](stop-backup-misses-payments.md)
 - [stop-of-a-quarantined-guest-has-no-fence](stop-of-a-quarantined-guest-has-no-fence.md)
 - [A stopping gateway dropped payments that it had passed on](stopping-gateway-drops-payments-it-passed-on.md)
+- [A flood of 401s had another tenant's passed-on payments refused](strangers-flood-refuses-a-passed-on-guest.md)
 - [A tenant was told to stop its guest](tenant-is-told-to-stop-its-guest.md)
 - [One tenant's builds filled every archiver](tenants-churn-fills-the-archivers.md)
 - [Tenants' holds stalled a failover](tenants-holds-stall-a-failover.md)
