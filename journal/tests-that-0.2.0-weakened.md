@@ -10,8 +10,8 @@ An outside reading of 7e8ce1c3 listed the fault tests that had been loosened sin
 | K124 | A bad request costs a concurrent server only that request | **Fails** | It was already back, as `test_a_request_that_crashes_after_another_was_answered_does_not_halt_a_server`, and a known issue. |
 | K125 | A zone is lost, with twice the costs of CPU | **Fails** in both seeds: guests still wait after 30 s. | `sim.open-bug.zone-lost-with-less-cpu`, and a known issue. The halved one stays, for it catches a planted bug. |
 | K128 | Attacks of 60 and 6 minutes, not 10 and 3 | Both pass, with 35 and 23 bits. | As they were. They take 247 and 86 s on a busy core. |
-| K132 | After slow disks a guest is back on rung 0, and replies within 53 ms. | **Fails**, 3 times of 3 on real processes: it is not back after 60 s. | `AMinuteAfterSlowDisks.OpenBugAGuestIsBackOnRungZero`, and a known issue (K96). It is in simulated time, since on real processes the machine decides the debt. `comes-down` stays less strict. |
-| K134 | Two slow disks move over 50 of a scheduled guest's medians, round after round. | **Fails**, 3 times of 3: within 60 s, twice no median moved, and once the rung stayed high. | `AMinuteAfterSlowDisks.OpenBugTheyMoveTheMedianAgain`, likewise |
+| K132 | After slow disks a guest is back on rung 0, and replies within 53 ms. | It **failed** 3 times of 3 on real processes. Since [a mend](bugs/ladder-strands-a-guest.md) it has passed twice of two. | `AMinuteAfterSlowDisks.AGuestIsBackOnRungZero` demands the rung in simulated time, and failed before that mend. `SlowDisks` and `comes-down` stay less strict, since there a busy machine decides the debt. |
+| K134 | Two slow disks move over 50 of a scheduled guest's medians, round after round. | **Fails**, 3 times of 3: within 60 s, twice no median moved, and once the rung stayed high. | `AMinuteAfterSlowDisks.OpenBugTheyMoveTheMedianAgain`, in simulated time, and a known issue (K96) |
 | K138 | The archive's batches, for a guest of format 3 | Two tests pass. The third **fails**: a lone request of 512 KiB waits for the period of 250 ms. | They run in formats 3, 4 and 5, where they ran only in 4. That one demand is expected to fail in 3, and is a known issue. Its cause is not traced. |
 
 ## Run as they were, and not put back

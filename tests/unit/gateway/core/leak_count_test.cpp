@@ -102,10 +102,9 @@ class AMinuteAfterSlowDisks : public Stage {
   }
 };
 
-TEST_F(AMinuteAfterSlowDisks, OpenBugAGuestIsBackOnRungZero) {
+TEST_F(AMinuteAfterSlowDisks, AGuestIsBackOnRungZero) {
   slow_disks_and_wait(96ms, 96ms);
-  const Rung rung = report().rung;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rung, 0), "rung");
+  EXPECT_EQ(report().rung, 0);
 }
 
 TEST_F(AMinuteAfterSlowDisks, OpenBugTheyMoveTheMedianAgain) {
