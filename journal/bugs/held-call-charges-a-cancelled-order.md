@@ -12,7 +12,7 @@ Found by: a model's outside check of the limits that the documents admit.
 
 **Tried, and undone.** Every hold made such spans, and left the clock 128 ms of each wait. They were marked before anything could change a hold, and so did not depend on where hosts cut the entries. But that slows every timer of a guest with an open call, and not only one that races it. At the meter's top debt, a handler that slept for 1 s got 504 after 12 s, and an upgrade was refused (`leak-debt-slows-a-callers-sleeps`).
 
-Two promises conflict here: that faults cost only time, and that no guest is slowed for its hosts' lateness. Nothing tells a replica which timer races a call. To keep both, a program must say that it has given a call up, so that the gateway, which has that word before the call is due, does not send it.
+Two promises conflict here: that faults cost only time, and that no guest is slowed for its hosts' lateness. Nothing tells a replica which timer races a call. See [the options](../one-clock-and-a-held-call.md). `test_open_clocks.py` shows what is left.
 
 **Test.** `cluster.held_calls`, `LeaveTheClockALittleOfEachStandingWait`
 

@@ -10,7 +10,7 @@ Found by: a model's outside check of the promises about time.
 
 **Mend.** They no longer count.
 
-Still open: the program's own call stops the clock for the whole outage. It would have to fail at its timeout, with a guarantee that no later gateway sends it.
+Still open: the program's own call stops the clock for the whole outage. [The options](../one-clock-and-a-held-call.md) each break another promise. `test_open_clocks.py` shows it.
 
 **Test.** `HeldClock.DoesNotStandForAWebhookUnlessFormat4Did`
 

@@ -399,7 +399,7 @@ WallTime Process::time_of_export(ByteView exported) {
   return decoder.take<ProcessState>().calendar_origin;
 }
 
-Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
+Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec, bool uptime_stood) {
   constexpr size_t kMaxEventSize = kMaxLargeMessage;
   constexpr size_t kMaxReasonSize = 1000;
   auto past = SavedProcess::parse(exported, spec);
@@ -414,8 +414,9 @@ Result<Bytes> Process::import_state(ByteView exported, const GuestSpec& spec) {
       (past->server && !past->server->sockets.is_within_limits(kMaxLargeBody))) {
     return fail("its process is in no possible state");
   }
-  const Duration passed =
-      spec.born - std::clamp(state.calendar_origin, std::min(WallTime{}, spec.born), spec.born);
+  const WallTime exported_at =
+      std::clamp(state.calendar_origin, std::min(WallTime{}, spec.born), spec.born);
+  const Duration passed = uptime_stood ? 0ns : spec.born - exported_at;
   state.clock = Clock(spec.mips);
   state.calendar_origin = spec.born;
   state.earlier_uptime += passed.count();

@@ -180,8 +180,8 @@ class Process {
   // The same for a backup, with its clocks counted from now.
   Bytes export_state();
   // From that, which need not be trusted, what open() takes for a guest at virtual time zero. The
-  // time since the backup has passed for it, as in an outage.
-  static Result<Bytes> import_state(ByteView exported, const GuestSpec& spec);
+  // time since the backup has passed on its calendar, and on its uptime unless that stood.
+  static Result<Bytes> import_state(ByteView exported, const GuestSpec& spec, bool uptime_stood);
   // Its calendar when it was exported.
   static WallTime time_of_export(ByteView exported);
   // What import_state() could not judge, once that has been opened.

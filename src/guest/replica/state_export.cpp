@@ -281,6 +281,15 @@ bool takes_over_calls(const GuestSpec& spec) {
           (settings.restored_as == RestoredAs::kFork && !spec.allowed_calls.empty()));
 }
 
+// The time between an export and its restore is a pause like any other. See HeldClock.
+bool has_held_clock(const ExportedCore& core, const GuestSpec& spec) {
+  const auto is_programs = [&](uint64_t call) {
+    return !std::ranges::binary_search(core.webhooks, call, {}, &OutboxSender::InFlight::call);
+  };
+  return HeldClock::stands_until_a_restore(spec.format) &&
+         std::ranges::any_of(core.streams.call_numbers(), is_programs);
+}
+
 std::optional<ExportedCore> core_of_export(ByteView state, size_t largest = kMaxPartSize) {
   ByteView last;
   for (Decoder frames(state); frames.ok() && !frames.at_end();) last = frames.take<ByteView>();
@@ -469,7 +478,7 @@ class ExportReader {
     core.whole_calls = std::move(whole_calls_);
     core.webhooks = std::move(webhooks_);
     core.lifecycle = std::move(lifecycle_);
-    auto process = guest::Process::import_state(core.process, spec_);
+    auto process = guest::Process::import_state(core.process, spec_, has_held_clock(core, spec_));
     TERCET_TRY(process);
     core.process = std::move(*process);
     if (!keys_.has_room_for_all_admitted() && !is_from_an_archiver(spec_) &&

@@ -25,6 +25,7 @@ class HeldClock {
  public:
   // No timer of the program can give a webhook up.
   static constexpr format_rules::Rule ignores_webhooks{Format::kFifth};
+  static constexpr format_rules::Rule stands_until_a_restore{Format::kFifth};
 
   VirtualTime held_until() const { return held_until_; }
   VirtualTime paused_until() const { return pause_ended_.value.value_or(held_until_); }

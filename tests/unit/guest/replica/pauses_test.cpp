@@ -75,6 +75,35 @@ TEST(HeldClock, PutsATimeoutOffByTheSpanEvenAcrossASnapshot) {
   EXPECT_EQ(driver.log(), "timed out\n");
 }
 
+TEST(HeldClock, StandsUntilARestoreOnlyIfACallIsOpen) {
+  Driver original("puppet", spec_for_pauses({"TIMEOUT_NS=500000000"}));
+  original.run_for(100ms);
+  Driver idle = original.successor(10min);
+  idle.run_for(10ms);
+  EXPECT_EQ(idle.log(), "timed out\n");
+
+  original.ask({"/call", "http://a/"});
+  Driver caller = original.successor(10min);
+  caller.run_for(490ms);
+  EXPECT_EQ(caller.log(), "");
+  caller.run_for(20ms);
+  EXPECT_EQ(caller.log(), "timed out\n");
+  EXPECT_LT(Duration(caller.ask({"/now"}).number()), 1s);
+  EXPECT_GT(WallTime(Duration(caller.ask({"/calendar"}).number())), usual_spec().born + 10min);
+}
+
+TEST(HeldClock, DoesNotStandUntilARestoreForAWebhook) {
+  Driver original("jobber", spec_for_pauses());
+  original.ask({"/hook"});
+  original.run_for(10ms);
+  ASSERT_EQ(original.outputs_of(OutputKind::kCall).size(), 1);
+  const Sent nap{.target = "/doze", .key = "nap"};
+  const InputId id = original.send(nap);
+  original.run_for(1ms);
+  ASSERT_FALSE(original.reply_to(id));
+  EXPECT_LT(original.successor(10min).ask(nap).at, VirtualTime(1ms));
+}
+
 TEST(HeldClock, WakesNoWaitInThePastThatEndsBetweenASpanAndASkip) {
   Driver driver("puppet", spec_for_pauses());
   driver.ask({"/call", "http://a/"});
