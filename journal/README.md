@@ -81,6 +81,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [The payments parser](payments-parser.md): a guest pays by the instruction, so it reads eight bytes at a time.
 - [Marked transactions](marked-transactions.md): the host guards what Go's SDK could not.
 - [Work that an upgrade cannot see](work-that-an-upgrade-cannot-see.md): work that will end looks just like a job that never will.
+- [Locks and jobs in an overlap](locks-and-jobs-in-an-overlap.md): a program that is seen to have either finishes first.
 - [The last room](the-last-room.md): how a full store books its charges, and why it makes no calls.
 - [Mends that are designed and not built](mends-not-yet-built.md)
 
@@ -212,6 +213,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [What is withdrawn stays withdrawn](what-is-withdrawn-stays-withdrawn.md): records that outlast etcd, and fingerprints of what was taken away.
 - [Weaknesses that stand](weaknesses-that-stand.md): which of them let one tenant, client or host harm another's guest.
 - [What no gateway can know](what-no-gateway-can-know.md): the open bugs in which two runs look alike.
+- [A quiet guest on a starved gateway](a-quiet-guest-on-a-starved-gateway.md): where it waits.
 
 ## Knowing that it works
 
@@ -250,5 +252,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [Time zones and money in JavaScript](javascript-intl.md): the usual polyfill differed from Node in one date of nine, so the build reads Node's own ICU.
 - [Tests that were changed for format 5](tests-changed-for-format-5.md): a second reader's verdict on each.
 - [The tests that 0.2.0 weakened](tests-that-0.2.0-weakened.md): which were put back, and what they then showed.
+- [The promises that 0.2.0 weakened](promises-that-0.2.0-weakened.md): which are made again, and how 24 contradictions were settled.
+- [Judging time in CI](judging-time-in-ci.md): which planted bugs the tests of the 2 s pause and of unshifted timing catch.
 - [The faults that 0.2.0 admitted](the-faults-that-0.2.0-admitted.md): whether each of K1 to K105 is fixed or listed.
 - [What format 5 costs](what-format-5-costs.md): all its mends together, on a request's path.

@@ -17,6 +17,13 @@ A model that wrote none of these changes read every removed or changed line of `
 | Two tests of `Commits` in `cluster.restore_steps` | None, but hosts now have the state before the archiver is killed. | By its author's word their scene is easier, since the system has closed that window. `cluster.restore_sources` has the earlier one. |
 | `test_only_a_secret_that_is_there_can_be_unset` | It no longer unsets a certificate of a guest that has none. | Acceptable: the test is new, and an older one demands that this succeed. It now tries no misspelt certificate. |
 | The golden files | They hold format 5 in place of 4. | For a while no file pinned format 4's bytes. `tests/golden/format4` now does. |
+| Every fault test whose load is `tercet bench` | No line of theirs changed, but the load now [budgets its retries](bugs/bench-keeps-its-own-storm-going.md). | A third model read this one and the next five. **Less strict**: in a long pause the cluster gets fewer repeats, and a try may wait longer. That is a change of workload, and it followed failing runs. It is justified only because the bench's storm was a listed bug already. No fault test now has clients that retry with no budget, and K44 has no expected failure. |
+| The sanitized `UnderLoad` and `Mixed` tests | They run in the quiet phase. | Their limits and loads are the same, but the scene is **easier**: the sanitizers no longer see these faults on a starved machine. Justified, since a fixed rate in real time lets the machine decide. |
+| `test_only_its_tenant_and_the_operator_may…` | Garbage under a ticket gets 403, and not 400. | Justified, as no ticket is unbound now. Slightly less strict: it still tells a good ticket from a foreign one, but no longer shows that an order which does not decode gets 400. |
+| `ClusterTest.close` | Partners answer their held calls before `tercet down`. | No assertion changed, and it spares a minute. But tests no longer end, in passing, with a stop amid open calls. |
+| Two overlaps of `teller-go` | Their lock is a channel, and not a mutex. | Their checks are the same, but **the workload changed so that they still pass**. With a mutex the program no longer overlaps, which is weaker than P94, and prevents a double charge. Two new tests demand both sides of that. |
+| K14's open test | It now needs a pause. | Justified: the idle case is mended. What is left is still expected to fail. |
+| `…DoNotCostAHighRungAgainAfterStallsOfTwoHosts` | It is two tests. A plain one has its five stalls, and the open one has twelve. | The third model read this too. The plain one is **less strict** than the original: it waits for rung 0 between stalls, but does not demand it. So the original is not yet back. The open one keeps both demands. |
 
 Also, `promises.roll` started only from format 3. `promises.roll.from-format-4` now starts from 0.2.0.
 
@@ -33,6 +40,9 @@ Also, `promises.roll` started only from format 3. `promises.roll.from-format-4` 
 | `test_a_call_that_is_open_at_a_move_gets_its_true_409_and_is_sent_once` | The same 409 and one sending, but as no decline | As strict |
 | `AForcedRecoveryThatNoDiskHeardOf.SuspendsTheGuestIfAFollowerRemembers…` | In two tests: a refusal if that follower was up, and a suspension if it comes later | As strict |
 | The fixture `ANamesake` | The same, after an empty rebuild | As strict |
+| `test_the_operator_can_give_such_a_gateway_its_guest_back` | That this move be refused, and no call repeated | A third model read this one and the next two. Stricter: that move was K20. But an operator has lost a way out of the wait. |
+| `AnUpgradeWithAToken` | 401 for 503, and three more cases | Stricter |
+| `FinishingProgram.KeepsASecretThatItsSuccessorLacks` | An overlap, in which the old program reads that secret | Stricter: the old test never read it. |
 
 ## Otherwise changed
 
@@ -72,6 +82,11 @@ Also, `promises.roll` started only from format 3. `promises.roll.from-format-4` 
 | The test of `DearGuest`'s burst | It is expected to fail. | Its mend was undone, and the bug is a known issue again. |
 | The new test of `Codec`'s bound | It bounds only messages, and demands that stored data open. | As strict for what a host can send |
 | Planted bugs | Their edits follow moved code. | As strict |
+| `cluster.access`, once more | A tenant's status gains `site`. | A third model read this one and those below. As strict: the comparison is exact. |
+| `cluster.misspellings`, `ops.openapi` | Their tickets name a path. | As strict. `cluster.copying_files` demands 400 for none. |
+| `PublicNames`, `PublicResolver` | They ask for more names. | As strict: the limits grew, and each is still exceeded. |
+| `sim.rival-commands`, again | It no longer falls back on a file. | Stricter |
+| The open tests of K21, `AfterFunc` and a fifth call | They are plain tests. | Stricter. The last has ten chains of unmarked work, where it had one. |
 
 ## Sentences that might weaken a promise
 
@@ -81,10 +96,10 @@ A model that wrote none of these compared each with 7e8ce1c3.
 | --- | --- | --- |
 | guarantees.md, 9 | A node "must have heard of a change or a stop" | No weaker. The old limit had every change, and a stop "while two of its hosts were away" besides, whoever had heard of it. An archiver now counts too, and the case is a known issue. |
 | promises.md | "The results are for format 5" | No promise is weaker, for guarantees.md has no such condition. But it could be read as one, and *Held* says nothing of a roll. The page now says that the promises are made for every format. |
-| guarantees.md, upgrades | With a new token, "callers are refused meanwhile" | **Weaker** than P55, that an upgrade refuses no request. It is the price of [a mend](bugs/upgraded-guest-takes-a-caller-with-no-token.md) of something worse, and is now a known issue too. |
+| guarantees.md, upgrades | With a new token, "callers are refused meanwhile" | **Weaker** than P55, that an upgrade refuses no request. It is the price of [a mend](bugs/upgraded-guest-takes-a-caller-with-no-token.md) of something worse. It has been mended since, and those words are gone. |
 | guest-interface.md | A caller's clock is slow under every hold | **Weaker** than P15. It was undone with its mend. |
 | manifest.md | An upgrade turns off an `overlap` that the manifest leaves out | **Weaker** than P130, by design, since [keeping it charged twice](bugs/removed-overlap-stays-and-charges-twice.md). The changelog has it. |
-| upgrades.md | An upgrade that removes a secret does not overlap | **Weaker** than P94, by design. The changelog has it. |
+| upgrades.md | An upgrade that removes a secret does not overlap | **Weaker** than P94. It has been mended since. |
 | archive.md | An open call is sent again within 45 and ten minutes, not any hour | No weaker: that hour was a most. |
 | upgrades.md, archive.md | Calls that follow timeouts count as one chain. No old folder goes back after a lost etcd. | Both describe bugs, which stay known issues. |
 | archive.md | A guest comes back if S3 takes over 10 s to get its stop | Stronger than before, and still a known issue |
