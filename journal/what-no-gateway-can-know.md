@@ -9,4 +9,4 @@ Each of these stands because two runs that need different answers look alike. Th
 | K39, two of four seats are wrong alike | The first two copies agree and are right, or agree and are wrong. | A third copy, which one slow host could then delay while another is down. |
 | K49, a silent host and a restarted one | The silent host is broken and the restarted disk is whole. Or it is only cut off, and has an acknowledged input that an old disk has lost. | Telling the controllers of each input before its acknowledgement. |
 
-K14, a 202 that precedes a key's refusal, is [mended in part](bugs/a-202-hid-a-refused-key.md). The rest could be only by waiting for the guest to reach the request. A 202 exists to spare clients that wait, as in a pause. `cluster.open_gateway` shows K14 and K49.
+K14, a 202 that precedes a key's refusal, [can be mended](bugs/a-202-hid-a-refused-key.md) only by waiting for the guest to reach the request. A 202 exists to spare clients that wait, as in a pause. `cluster.open_gateway` shows K14 and K49.

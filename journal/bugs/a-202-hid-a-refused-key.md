@@ -8,8 +8,6 @@ Found by: a model's outside check of the limits that the documents admit.
 
 **Cause.** The gateway dropped every reply to a client that awaited a 202, though most were voted before that left.
 
-**Mend.** In part: a key's refusal is released as any reply is, and in one step replies leave before acknowledgements. So the client hears it if the guest reaches the request in its own tick. Otherwise the 202 is first, as it must be in a pause.
+**Mend.** None. One was built and undone: a key's refusal was released as any reply is, and took the 202's place if it was due no later. A 202 waits only for disks, and a reply for the guest. So on a busy machine which of the two came varied from run to run, and showed the hosts' pace. To fix the order, the 202 would have to wait for the guest, which it must not in a pause.
 
-**Test.** `AClientThatAwaitsA202`. `cluster.open_gateway` shows the rest.
-
-**Cost.** None.
+**Test.** `cluster.open_gateway` shows it.

@@ -87,8 +87,14 @@ Outcome<> check_log_is_elsewhere(const Guest& guest, const Health& health) {
 
 Outcome<> RemovalGuard::check_archive(const std::string& node) const {
   std::set<std::string> incomplete;
-  for (const ArchiverStatus& archiver : archivers.status()) {
-    if (archiver.is_refilling) incomplete.insert(archiver.record.id);
+  const std::vector<ArchiverStatus> all = archivers.status();
+  // While it is down, all others say that they are refilling, since they cannot ask it.
+  const bool is_known_to_have_guests =
+      std::ranges::any_of(all, [&](const ArchiverStatus& archiver) {
+        return archiver.record.id == node && archiver.guests > 0;
+      });
+  for (const ArchiverStatus& archiver : all) {
+    if (archiver.is_refilling && is_known_to_have_guests) incomplete.insert(archiver.record.id);
   }
   for (const auto& [id, guest] : state.guests()) {
     if (!guest.report) continue;

@@ -5,7 +5,6 @@
 
 #include "common/base/codec.h"
 #include "common/exchange/batch_places.h"
-#include "common/exchange/problems.h"
 #include "common/model/token_mark.h"
 
 namespace tercet::gateway {
@@ -17,12 +16,6 @@ constexpr size_t kMaxBatchClients = kMaxBatchInputs / 2;
 constexpr size_t kMaxBatchDismissals = kMaxBatchInputs / 4;
 constexpr size_t kMaxReserve = 64 << 10;
 constexpr size_t kMaxUnsealedLargeBytes = 3 * kMaxLargeMessage;
-
-// After a 409, a 202 is true: the first request with that key is saved.
-bool would_belie_a_202(const Output& output) {
-  const std::optional<Reply> reply = decode<Reply>(output.payload.view());
-  return reply && reply->response.status != 409 && problem::is_tercets_refusal(reply->response);
-}
 
 }  // namespace
 
@@ -323,18 +316,13 @@ InputId PendingRequests::first_awaited() const {
 bool PendingRequests::note_reply(const Output& reply) {
   Client& client = find(batch_of(reply.id))->clients[place_of(reply.id)];
   client.has_reply = true;
-  return client.await == Await::kReply || would_belie_a_202(reply);
+  return client.await == Await::kReply;
 }
 
 std::optional<PendingRequests::Waiter> PendingRequests::take(InputId input) {
   Batch* batch = find(batch_of(input));
   if (!batch) return std::nullopt;
   Client& client = batch->clients[place_of(input)];
-  if (!client.respond) return std::nullopt;
-  if (std::exchange(client.await, Await::kReply) == Await::kSaved) [[unlikely]] {
-    batch->acknowledges = std::ranges::count(batch->clients, Await::kSaved, &Client::await) > 0;
-    if (!batch->acknowledges) std::erase(unacknowledged_, batch->id.index);
-  }
   Waiter asker{std::exchange(client.respond, nullptr), client.arrived, 1u + client.joined};
   --batch->waiting;
   drop_answered();

@@ -73,8 +73,7 @@ class PendingRequests {
   bool awaits_reply(InputId input) const;
   bool is_from_sibling(InputId input) const;
   InputId first_awaited() const;
-  // The reply has been voted. False if its client is only to hear that the input is saved. If its
-  // key is refused, such a client gets that or its 202, whichever is released first.
+  // The reply has been voted. False if its client is only to hear that the input is saved.
   bool note_reply(const Output& reply);
   // When the reply leaves. Empty if the client has been told meanwhile that there is none in time.
   std::optional<Waiter> take(InputId input);
