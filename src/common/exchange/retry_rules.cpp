@@ -90,6 +90,10 @@ bool may_change_on_retry(ByteView name) {
 
 bool is_random_key(ByteView key) {
   constexpr size_t kSize = 36, kVersion = 14;
+  const ByteView label = key.substr(0, key.size() - std::min(key.size(), kSize));
+  // In "order-1001-UUID" the UUID is more likely a merchant's, which others may know.
+  if (label.find_first_of("0123456789") != ByteView::npos) return false;
+  key.remove_prefix(label.size());
   if (key.size() != kSize || key[kVersion] != '4') return stamp_of(key) != kNoStamp;
   char as_version7[kSize];
   key.copy(as_version7, kSize);
