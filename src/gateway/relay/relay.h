@@ -10,6 +10,7 @@
 #include "common/spec/spec.h"
 #include "gateway/relay/relay_listener.h"
 #include "gateway/relay/relay_peer.h"
+#include "gateway/relay/upload_lines.h"
 
 namespace tercet::gateway {
 
@@ -93,6 +94,7 @@ class Relay {
   };
 
   void take(const PassedRequest& request, AcceptedToken token, Respond respond);
+  void take_admitted(const PassedRequest& request, AcceptedToken token, Respond respond);
   // False if it must wait. Otherwise it has been moved from.
   bool dispatch(Errand& errand, const ClientInput& input);
   void hold(Errand errand, const ClientInput& input);
@@ -111,6 +113,7 @@ class Relay {
   const Handler handler_;
   RelayCounters counters_;
   RelayListener listener_;
+  UploadLines uploads_;
   std::map<Address, RelayPeer, std::less<>> peers_;
 
   std::map<GuestId, HeldOfGuest> held_;

@@ -342,8 +342,45 @@ TEST_F(RelayTest, ButNotIfTheKeyLacksThatTokenWhichTheOwnerCouldNotPutIn) {
 
 TEST_F(RelayTest, TheOwnerHoldsPassedBytesToTheGuestsAllowance) {
   b.admits = false;
-  EXPECT_EQ(verdict_of(send()), Verdict::kRateLimited);
+  const Heard& heard = send();
+  world.scheduler.run_for(UploadLines::kLongestWait - 1s);
+  EXPECT_FALSE(heard.verdict);
+  world.scheduler.run_for(2s);
+  EXPECT_EQ(heard.verdict, Verdict::kRateLimited);
   EXPECT_TRUE(b.submitted.empty());
+}
+
+TEST_F(RelayTest, AnUploadWaitsForItsTurnAndTheNextOfItsConnectionStaysBehindIt) {
+  b.admits = false;
+  send("upload");
+  world.scheduler.run_for(1s);
+  b.admits = true;
+  send("next");
+  ASSERT_TRUE(gets(b, 2));
+  EXPECT_EQ(b.submitted[0].key + b.submitted[0].body + b.submitted[1].body, "keyuploadnext");
+}
+
+TEST_F(RelayTest, AnUploadThatIsWithdrawnOrLosesItsTokenWhileItWaitsIsNotDelivered) {
+  b.admits = false;
+  const Heard& withdrawn = send();
+  const Heard& revoked = send("other", kNeighbour);
+  world.scheduler.run_for(1s);
+  a.relay->withdraw({kShop, {{7, 0}}});
+  EXPECT_EQ(verdict_of(withdrawn), Verdict::kUnavailable);
+  b.refused_token = token;
+  b.admits = true;
+  EXPECT_EQ(verdict_of(revoked), Verdict::kUnavailable);
+  EXPECT_TRUE(b.submitted.empty());
+}
+
+TEST_F(RelayTest, AnUploadBehindTenSecondsOfOthersIsRefusedAtOnce) {
+  b.admits = false;
+  bandwidth_mib = 1;
+  for (int sent = 0; sent < 11; ++sent) send(Bytes(1 << 20, 'x'));
+  world.scheduler.run_for(2s);
+  EXPECT_EQ(std::ranges::count(answers, Verdict::kRateLimited, &Heard::verdict), 1);
+  b.admits = true;
+  EXPECT_TRUE(gets(b, 10));
 }
 
 TEST_F(RelayTest, AGuestThatFillsItsQueueIsRefusedAndItsNeighbourIsNot) {
