@@ -125,12 +125,14 @@ Bytes signatures_of(const GuestSpec& spec, ByteView key, ByteView headers) {
   const std::optional<KeyHeaders>& lists = spec.key_headers.value;
   const auto& ignored = lists ? lists->ignored : spec.ignored_headers;
   HeaderHasher hasher;
+  bool has_random_id = false;
   for_each_header(headers, [&](ByteView name, ByteView value) {
+    has_random_id |= name == "webhook-id" && is_random_key(value) && !lists_header(ignored, name);
     const bool is_signature = name == "signature" || name.ends_with("-signature") ||
                               (name == "authorization" && !signer_in(name, value).empty());
     if (is_signature && !lists_header(ignored, name)) hasher.add(name, value);
   });
-  return hasher.empty() ? Bytes() : hasher.finish();
+  return hasher.empty() || has_random_id ? Bytes() : hasher.finish();
 }
 
 Bytes scope_of_keys(const std::vector<std::string>& names, ByteView headers) {
