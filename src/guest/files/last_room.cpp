@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kPagesForSplits = 8;
 constexpr size_t kMostUnbooked = 1024;
+constexpr uint8_t kMostCarriersInTurn = 4;
 constexpr Duration kLongestSleepBeforeBooking = 10s;
 
 }  // namespace
@@ -29,20 +30,62 @@ bool LastRoom::has_room_for_result(FileSystem& files, size_t size, size_t reserv
                                    uint64_t wakes_at, size_t queued) const {
   size_t owed = queued * margin_of(files.nodes());
   for (const Unbooked& result : unbooked_) owed += wakes_at <= result.until ? result.pages : 0;
+  for (const Carrier& carrier : carriers_) owed += carrier.pages;
   return !lacks_room(files, owed + pages_to_book(files.nodes(), size, reserved));
 }
 
-void LastRoom::on_result(size_t size, uint64_t now) {
+bool LastRoom::expects_booking(uint64_t now) const {
+  return !is_in_timer_ && !uncommitted_.empty() && now <= uncommitted_.back().until;
+}
+
+bool LastRoom::may_be_carried() const { return in_hand_ && in_hand_->links < kMostCarriersInTurn; }
+
+bool LastRoom::is_carrier(uint64_t call) const {
+  return std::ranges::binary_search(carriers_, call, {}, &Carrier::call);
+}
+
+void LastRoom::on_result(uint64_t call, size_t size, uint64_t now) {
+  const uint64_t until = now + kLongestSleepBeforeBooking.count();
+  const auto has_lapsed = [&](const auto& entry) { return entry.until < now; };
   awaits_commit_ = true;
-  uncommitted_ = expects_booking(now) ? uncommitted_ + 1 : 1;
-  expected_until_ = now + kLongestSleepBeforeBooking.count();
-  std::erase_if(unbooked_, [&](const Unbooked& result) { return result.until < now; });
-  if (size >= kBlockSize && unbooked_.size() < kMostUnbooked)
-    unbooked_.push_back({size / kBlockSize + 2, expected_until_});
+  is_in_timer_ = false;
+  std::erase_if(uncommitted_, has_lapsed);
+  if (uncommitted_.empty() || uncommitted_.back().until < until)
+    uncommitted_.push_back({0, until + Duration(1s).count()});
+  ++uncommitted_.back().results;
+
+  in_hand_ = {call, size >= kBlockSize ? size / kBlockSize + 2 : 0};
+  if (is_carrier(call)) {
+    const auto carrier = std::ranges::lower_bound(carriers_, call, {}, &Carrier::call);
+    in_hand_ = *carrier;
+    carriers_.erase(carrier);
+  }
+  std::erase_if(unbooked_, has_lapsed);
+  if (unbooked_.size() >= kMostUnbooked) in_hand_->pages = 0;
+  if (in_hand_->pages > 0) unbooked_.push_back({in_hand_->pages, until});
+}
+
+void LastRoom::on_further_call(uint64_t call, bool only_reads) {
+  const std::optional<Carrier> result = std::exchange(in_hand_, {});
+  if (!result) return;
+  take_one_uncommitted(/*is_last=*/true);
+  if (!only_reads) return;
+  if (result->pages > 0 && !unbooked_.empty()) unbooked_.pop_back();
+  carriers_.push_back({call, result->pages, static_cast<uint8_t>(result->links + 1)});
+}
+
+// That of the last result, or else the oldest: handlers that sleep wake in their order.
+void LastRoom::take_one_uncommitted(bool is_last) {
+  if (uncommitted_.empty()) return;
+  const auto second = is_last ? uncommitted_.end() - 1 : uncommitted_.begin();
+  if (--second->results == 0) uncommitted_.erase(second);
 }
 
 void LastRoom::on_commit(int64_t pages_taken, bool is_booking) {
-  if (uncommitted_ > 0) --uncommitted_;
+  if (is_in_timer_) return;
+  const bool has_called_first = is_booking && awaits_commit_ && !in_hand_;
+  if (!has_called_first) take_one_uncommitted(is_booking);
+  in_hand_.reset();
   if (!unbooked_.empty()) {
     if (is_booking) {
       unbooked_.pop_back();

@@ -90,12 +90,16 @@ uint64_t StoreReserve::results_in_mean() const {
 // The result enters the mean with a size of zero, and on_commit() adds its true size. So results
 // that are booked together, or not at all, count rightly too.
 void StoreReserve::on_result_delivered(uint64_t call) {
-  const auto found = std::ranges::lower_bound(open_calls_, call);
-  TERCET_CHECK(found != open_calls_.end());
-  open_calls_.erase(found);
+  release(call);
   ++results_;
   mean_booking_ -= mean_booking_ / results_in_mean();
   awaits_sample_ = true;
+}
+
+void StoreReserve::release(uint64_t call) {
+  const auto found = std::ranges::lower_bound(open_calls_, call);
+  TERCET_CHECK(found != open_calls_.end());
+  open_calls_.erase(found);
 }
 
 void StoreReserve::on_commit(size_t bytes) {

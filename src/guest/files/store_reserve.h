@@ -49,8 +49,9 @@ class StoreReserve {
   // Of a call that may write, by a program that can commit.
   void on_call(FileSystem& files, uint64_t call);
   bool awaits(uint64_t call) const;
-  // Requires: awaits(call).
+  // Both require awaits(call). The second is for a call that has only carried another's result.
   void on_result_delivered(uint64_t call);
+  void release(uint64_t call);
   void on_result_read(Format format) {
     is_booking_ = !open_calls_.empty() || format_rules::manages_last_room(format);
   }

@@ -327,10 +327,23 @@ void Supervisor::restart() {
   plain_.stage = Stage::kClearing;
 }
 
-// Just after undoing a request: whether a restart would cost no other work.
-bool Supervisor::has_only_the_culprit() const {
-  return effects_.open_requests() <= 1 && !effects_.has_unbooked_call() &&
-         !process_->marks().has_work && !draining() && plain_.results.value.empty();
+bool Supervisor::may_have_no_work() const {
+  const guest::UnmarkedWork& unmarked = process_->marks().unmarked_work;
+  if (is_busy() || !is_ready_for_upgrade(*process_, DoneAt::kBlock) ||
+      effects_.open_requests() > 0 || process_->marks().has_work ||
+      !process_->context().copier.empty() || (unmarked.may_exist() && !unmarked.must_ask())) {
+    return false;
+  }
+  return !(unmarked.has_no_jobs() ? effects_.has_open_call() : effects_.has_unbooked_call());
+}
+
+void Supervisor::step_towards_restart() {
+  if (process_->marks().unmarked_work.must_ask()) return ask_about_work();
+  effects_.tell_tenant("[tercet: the guest's memory stays full. It starts again on its files.]\n",
+                       process_->now());
+  clear_suspect();
+  savepoint_.drop();
+  restart();
 }
 
 void Supervisor::report_halt(ByteView consequence, VirtualTime at) {
@@ -378,13 +391,8 @@ void Supervisor::go_back(VirtualTime at) {
     return halt(is_back.error().message, at);
   }
   memories_.discard_beyond_guest();
-  if (lacked_memory && spec_.restart_on_crash &&
-      plain_.exhaustion.value.on_undone(memories_.guest->size(), size_t{spec_.memory_mib} << 20) &&
-      has_only_the_culprit()) {
-    effects_.tell_tenant("[tercet: the guest's memory stays full. It starts again on its files.]\n",
-                         at);
-    return restart();
-  }
+  if (lacked_memory && spec_.restart_on_crash)
+    plain_.exhaustion.value.on_undone(memories_.guest->size(), size_t{spec_.memory_mib} << 20, at);
   plain_.suspect = savepoint_.unnest();
   // With a suspect left, this was a forced upgrade, and the results were taken before that began.
   if (plain_.suspect == 0) plain_.results.value.undo();
@@ -471,6 +479,7 @@ void Supervisor::change_settings(VirtualTime at) {
     take_removed_secrets_from_old_program();
     give_old_program_new_secrets();
   }
+  if (next.memory_mib > spec_.memory_mib || !next.restart_on_crash) plain_.exhaustion = {};
   spec_ = next;
   set_speed();
   note_interruption();
@@ -643,6 +652,7 @@ void Supervisor::start_afresh(VirtualTime at) {
   const bool gets_results = plain_.is_trial && !plain_.order->upgrade.force;
   files::StoreReserve reserve = gets_results ? process_->reserve() : files::StoreReserve{};
   files::LastRoom last_room = process_->marks().last_room;
+  if (!gets_results) last_room.drop_carriers();
   const Result<> started =
       replace_process(plain_.is_trial ? revised(spec_, plain_.order->upgrade.to) : spec_, {});
   if (!started && !plain_.is_trial) return halt(started.error().message, at);

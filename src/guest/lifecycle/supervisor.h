@@ -38,6 +38,7 @@ class Supervisor {
     virtual VirtualTime held_until() const = 0;  // As the HeldClock's.
     // Whether a call that may write has left, and the program has yet to get its result.
     virtual bool has_unbooked_call() const = 0;
+    virtual bool has_open_call() const = 0;  // Other than a webhook.
     virtual size_t open_requests() const = 0;
     virtual bool has_request_through(uint64_t request) const = 0;  // That is open.
     virtual void tell_tenant(ByteView text, VirtualTime at) = 0;
@@ -223,6 +224,13 @@ class Supervisor {
   // The engine has changed the files, and no request is suspect.
   void bound_savepoint();
 
+  // For a program whose memory stays full: see Exhaustion.
+  bool can_step_towards_restart() const {
+    const Exhaustion& exhaustion = plain_.exhaustion.value;
+    return exhaustion.has_been_full() && exhaustion.wants_restart(process_->now()) && may_have_no_work();
+  }
+  void step_towards_restart();
+
   void skip_to(VirtualTime time);
   void set_clocks(const ClockSetting& clocks);
 
@@ -268,7 +276,8 @@ class Supervisor {
   bool has_outgrown_savepoint() const;
   [[gnu::cold]] void on_halt();
   void restart();
-  bool has_only_the_culprit() const;
+  // True of a runtime that has yet to be asked, too.
+  bool may_have_no_work() const;
   void report_halt(ByteView consequence) { report_halt(consequence, process_->stopped_at()); }
   void report_halt(ByteView consequence, VirtualTime at);
   void halt(ByteView reason, VirtualTime at);

@@ -65,11 +65,17 @@ std::vector<std::string> arguments_of(const GuestSpec& spec) {
   return all;
 }
 
-std::vector<std::string> environment_of(const GuestSpec& spec) {
+std::vector<std::string> environment_of(const GuestSpec& spec, const Executable& executable) {
   if (!spec.listen) return spec.env;
   std::vector<std::string> all{fmt::format("LISTEN_FD={}", ServerState::kListenerDescriptor),
                                fmt::format("EVENTS_FD={}", ServerState::kEventsDescriptor)};
   all.insert(all.end(), spec.env.begin(), spec.env.end());
+  // Without the SDK, Go's collector knows of no limit, and garbage can fill the memory. The text has
+  // one length, since the limit may rise just after the program has asked for the variables' size.
+  const auto sets_limit = [](const std::string& each) { return each.starts_with("GOMEMLIMIT="); };
+  if (format_rules::restarts_exhausted_guests(spec.format) && !executable.imports_memory_mib &&
+      std::ranges::none_of(spec.env, sets_limit))
+    all.push_back(fmt::format("GOMEMLIMIT={:04}MiB", spec.memory_mib * 4 / 5));
   return all;
 }
 
@@ -106,7 +112,7 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
                                  .format = spec.format,
                                  .limits = spec.listen ? ServerLimits::of(spec) : ServerLimits{},
                                  .arguments = arguments_of(spec),
-                                 .environment = environment_of(spec),
+                                 .environment = environment_of(spec, executable),
                                  .state = std::move(past->state),
                                  .files = std::move(mounted),
                                  .data_path = spec.data_path,
@@ -155,6 +161,7 @@ bool Process::run(VirtualTime horizon, uint64_t limit) {
 
 bool Process::can_take_result(uint64_t call, size_t size, uint64_t wakes_at, size_t queued) const {
   if (context_.manages_last_room() && context_.reserve.awaits(call) &&
+      !context_.marks.last_room.is_carrier(call) &&
       !context_.marks.last_room.has_room_for_result(
           *context_.files, size, context_.reserve.blocks(context_.files->nodes()), wakes_at,
           queued))
@@ -178,13 +185,14 @@ void Process::wake(GuestEvent event) {
 
 void Process::tell_reserve_of(const GuestEvent& event) {
   files::StoreReserve& reserve = context_.reserve;
+  files::LastRoom& last_room = context_.marks.last_room;
   reserve.on_other_work();
+  last_room.on_waking();
   // A request may have the number of a call.
   const auto input = reserve.awaits(event.id) ? decode<Input>(event.input.view()) : std::nullopt;
   if (input && std::holds_alternative<CallResult>(*input)) {
-    reserve.on_result_delivered(event.id);
-    if (context_.manages_last_room())
-      context_.marks.last_room.on_result(event.input.size(), uptime());
+    last_room.is_carrier(event.id) ? reserve.release(event.id) : reserve.on_result_delivered(event.id);
+    if (context_.manages_last_room()) last_room.on_result(event.id, event.input.size(), uptime());
   }
   context_.apply_reserve();
 }
@@ -214,6 +222,7 @@ void Process::time_out() {
   TERCET_CHECK(phase() == Phase::kWaiting || phase() == Phase::kSleeping);
   if (!is_nonblocking_poll()) context_.marks.unmarked_work.on_waking();
   if (context_.keeps_reserve() && !is_nonblocking_poll()) {
+    context_.marks.last_room.set_in_timer(false);
     context_.reserve.on_other_work();
     context_.apply_reserve();
   }

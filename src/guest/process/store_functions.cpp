@@ -95,6 +95,7 @@ files::Outcome<> commit(ProcessContext& context, files::Transaction& transaction
   const files::Outcome<> outcome = transaction.commit(context.calendar_time());
   if (outcome) context.reserve.on_commit(size);
   if (outcome && is_managed) last_room.on_commit(transaction.pages_taken(), is_booking);
+  last_room.set_in_timer(false);
   context.apply_reserve();
   return outcome;
 }
@@ -150,6 +151,7 @@ Value take_timer(ProcessContext& context, Arguments arguments) {
       agenda.pass_over_first(AgendaQueue::kTimers, time, /*was_attempted=*/true);
     });
   }
+  if (size && context.manages_last_room()) context.marks.last_room.set_in_timer(true);
   context.watches_timers = changed || changed.error() == files::kNoSpace;
   return store_result(context, context.watches_timers ? size : files::refuse(changed.error()));
 }

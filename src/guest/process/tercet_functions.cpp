@@ -148,6 +148,15 @@ bool needs_room(const ProcessContext& context, const Request& call) {
          !(context.manages_last_room() && has_true_header(call.headers, files::kNeedsNoRoomHeader));
 }
 
+void keep_room_for_call(ProcessContext& context, uint64_t call, bool reserves) {
+  files::LastRoom& last_room = context.marks.last_room;
+  const bool follows_result = context.manages_last_room() && context.reserve.is_booking();
+  if (!reserves && !(follows_result && last_room.may_be_carried())) return;
+  context.reserve.on_call(*context.files, call);
+  if (follows_result && context.reserve.awaits(call)) last_room.on_further_call(call, !reserves);
+  context.apply_reserve();
+}
+
 Value call(ProcessContext& context, Arguments arguments) {
   if (context.marks.transaction.is_open()) return as_i64(MessageVerdict::kInTransaction);
   const auto text = [&](size_t first) {
@@ -166,10 +175,7 @@ Value call(ProcessContext& context, Arguments arguments) {
   if (result == as_i64(MessageVerdict::kAccepted)) {
     result = context.outside.call(call).value_or(as_i64(MessageVerdict::kTooManyCalls));
   }
-  if (reserves && static_cast<int64_t>(result) > 0) {
-    context.reserve.on_call(*context.files, result);
-    context.apply_reserve();
-  }
+  if (static_cast<int64_t>(result) > 0) keep_room_for_call(context, result, reserves);
   if (!context.server && format_rules::upgrades_without_guessing(context.format))
     context.marks.unmarked_work.on_call();
   charge_for_checking(context, call.request.target.size() + call.request.headers.size());

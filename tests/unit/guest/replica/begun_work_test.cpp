@@ -64,8 +64,8 @@ TEST(EndlessJob, KeepsItsCountOfLinksInAContinuation) {
 }
 
 TEST(EndlessJob, HoldsUpNoUpgradeOfAProgramWhoseSuccessorGetsItsResults) {
-  Jobber shop(Jobber::spec());
-  shop.ask({"/chain", "100000"});
+  Jobber shop(Jobber::spec({"GREETS=100000"}));
+  shop.ask({"/put"});
   shop.order_upgrade(Jobber::spec(), shop.now());
   shop.answer_for(1s);
   EXPECT_THAT(shop.log(), HasSubstr("has taken over"));
@@ -94,11 +94,19 @@ TEST(WorkAfterAReply, WithASlowCallHasAnUpgradeUndoneThoughThereIsNoStore) {
 }
 
 TEST(WorkAfterAReply, HasItsFourLinksHoweverManyCallsItsRequestMade) {
-  Jobber shop(Jobber::spec());
+  Jobber shop(Jobber::spec({"LOOKS=1"}));
   shop.send({"/ask", "8"});
   shop.run_for(10ms);
   shop.order_upgrade(Jobber::spec(), shop.now());
   shop.answer_for(2s);
+  EXPECT_THAT(shop.log(), HasSubstr("booked\n[tercet: upgrade 1 has taken over"));
+}
+
+TEST(WorkAfterAReply, OfAProgramThatBeganWithNoJobMayMakeAnyNumberOfCalls) {
+  Jobber shop(Jobber::spec());
+  shop.ask({"/chain", "20"});
+  shop.order_upgrade(Jobber::spec(), shop.now());
+  shop.answer_for(3s);
   EXPECT_THAT(shop.log(), HasSubstr("booked\n[tercet: upgrade 1 has taken over"));
 }
 
@@ -246,6 +254,30 @@ TEST(FullMemory, RestartsAProgramOnlyOnceItsChargesAreBooked) {
   EXPECT_THAT(shop.log(), HasSubstr("booked"));
   shop.ask({"/keep", "1"});
   EXPECT_EQ(shop.ask({"/keep", "1"}).status, 200);
+}
+
+TEST(FullMemory, RestartsAProgramOnlyOnceItsUnmarkedWorkIsDone) {
+  Jobber shop(Jobber::spec());
+  shop.ask({"/nap", "20"});
+  while (shop.ask({"/keep", "1"}).status == 200) continue;
+  for (int count = 0; count < 20; ++count) EXPECT_EQ(shop.ask({"/keep", "1"}).status, 500);
+  shop.restore();
+  shop.run_for(21s);
+  EXPECT_THAT(shop.log(), HasSubstr("booked\n[tercet: the guest's memory stays full"));
+}
+
+TEST(FullMemory, RestartsAProgramThatAlwaysHasACallOpen) {
+  Jobber shop(Jobber::spec());
+  while (shop.ask({"/keep", "1"}).status == 200) continue;
+  for (int round = 0; round < 20; ++round) {
+    shop.send({"/chain", "3"});
+    shop.send({"/keep", "1"});
+    shop.answer_for(100ms);
+    shop.restore();
+  }
+  EXPECT_THAT(shop.log(), HasSubstr("starts again"));
+  shop.answer_for(1s);
+  EXPECT_EQ(shop.calls(), 60);
 }
 
 TEST(FullMemory, IsNotInferredFromRequestsThatNoHeapCouldHold) {

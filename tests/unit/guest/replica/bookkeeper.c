@@ -3,10 +3,12 @@
 // and /purge deletes up to 1,000. From /hoard on, a timer stores all that it can, and from /spool
 // on it writes all that it can to a file. A bank's answer "taken..." deletes the last record, and
 // "bulky" is booked with 60 kB. With $SLEEP it books only once no event has come for 10 ms.
+// With $LOOKS_UP it first awaits a GET. An answer "check" is not booked, but followed by the charge,
+// and "declined" is not booked at all. From /report on, a stored timer stores all that it can.
 #include <fcntl.h>
 #include <unistd.h>
 
-#include "tercet_store.h"
+#include "tercet_timers.h"
 
 enum { kMostCalls = 16384, kRecordSize = 600 };
 
@@ -48,6 +50,33 @@ static void answer(uint64_t request, int status) {
   tercet_reply(request, status, TERCET_TEXT(""), TERCET_TEXT(""));
 }
 
+static void report(void) {
+  tercet_set_timer(TERCET_TEXT("report"), 0, TERCET_TEXT(""));
+  book(20000);
+}
+
+static size_t looked_up_for[kMostCalls];  // The size of a receipt, plus one.
+
+// False if the result is to be booked as it is.
+static bool takes_detour(const tercet_event* result) {
+  const uint64_t request = asker[result->id % kMostCalls];
+  const size_t receipt = looked_up_for[result->id % kMostCalls];
+  if (receipt > 0) {
+    answer(request, book(receipt - 1));
+  } else if (tercet_equals(result->body, "declined")) {
+    answer(request, 402);
+  } else if (tercet_equals(result->body, "check")) {
+    asker[call_bank(TERCET_TEXT("POST")) % kMostCalls] = request;
+  } else if (getenv("LOOKS_UP") && result->body.size > 0) {
+    const int64_t call = call_bank(TERCET_TEXT("GET")) % kMostCalls;
+    asker[call] = request;
+    looked_up_for[call] = result->body.size + 1;
+  } else {
+    return false;
+  }
+  return true;
+}
+
 static struct {
   uint64_t request;
   size_t size;
@@ -61,6 +90,13 @@ int main(void) {
       for (; sleepers > 0; --sleepers)
         answer(asleep[sleepers - 1].request, book(asleep[sleepers - 1].size));
       if (timer) timer();
+    } else if (event.kind == TERCET_CALL_RESULT && takes_detour(&event)) {
+      continue;
+    } else if (event.kind == TERCET_TIMER) {
+      if (tercet_take_timer(&(tercet_timer){0})) report();
+    } else if (tercet_equals(event.target, "/report")) {
+      tercet_watch_timers();
+      report();
     } else if (event.kind == TERCET_CALL_RESULT && getenv("SLEEP")) {
       asleep[sleepers].request = asker[event.id % kMostCalls];
       asleep[sleepers++].size = event.body.size;

@@ -97,6 +97,68 @@ TEST_F(OutgrownReserveOfSleepers, LetsInNoMoreResultsThanCanBeBooked) {
   expect_all_booked();
 }
 
+class OutgrownReserveOfCallers : public OutgrownReserve {
+ protected:
+  OutgrownReserveOfCallers() : OutgrownReserve({"LOOKS_UP=1"}) {}
+
+  void answer_look_ups() {
+    for (; answered < shop.outputs_of(OutputKind::kCall).size(); shop.run_for(1s))
+      shop.deliver(CallResult{++answered, {200}});
+  }
+
+  uint64_t answered = kEarly + kLate;
+};
+
+TEST_F(OutgrownReserveOfCallers, LetsInNoMoreResultsThanCanBeBooked) {
+  answer_all({200, "", receipt});
+  shop.restore();
+  answer_look_ups();
+  raise_quota(shop, {"LOOKS_UP=1"});
+  answer_look_ups();
+  expect_all_booked();
+}
+
+TEST(LastRoom, IsKeptWhileAHandlerAwaitsAGetBeforeItBooks) {
+  Driver shop("bookkeeper", spec_with_quota(2, {"LOOKS_UP=1"}));
+  shop.ask({"/note"});
+  const InputId payment = shop.send({"/pay"});
+  shop.deliver(CallResult{1, {200, "", Bytes(20'000, 'r')}});
+  shop.send({"/hoard"});
+  shop.run_for(500ms);
+  shop.deliver(CallResult{2, {200}});
+  shop.run_for(100ms);
+  EXPECT_EQ(shop.reply_to(payment).value().status, 200);
+}
+
+// After a thousand results that had nothing to book, other work fills the store amid a charge.
+void expect_booking_after(ByteView unbooked, Duration between, const char* filler) {
+  Driver shop("bookkeeper", spec_with_quota(2));
+  shop.ask({"/note"});
+  uint64_t call = 0;
+  for (int count = 0; count < 1000; ++count) {
+    shop.send({"/pay"});
+    shop.deliver(CallResult{++call, {200, "", unbooked}});
+    if (unbooked == "check") shop.deliver(CallResult{++call, {200}});
+    if (unbooked != "check") shop.send({"/note"});
+    shop.run_for(between);
+  }
+  const InputId payment = shop.send({"/pay"});
+  shop.send({filler});
+  shop.run_for(500ms);
+  shop.deliver(CallResult{++call, {200, "", "bulky"}});
+  shop.run_for(100ms);
+  ASSERT_TRUE(shop.reply_to(payment));
+  EXPECT_EQ(shop.reply_to(payment).value().status, 200);
+}
+
+TEST(LastRoom, IsNotOpenedByResultsThatAnotherCallFollowed) {
+  expect_booking_after("check", 1ms, "/hoard");
+}
+
+TEST(LastRoom, IsNotOpenedByOldResults) { expect_booking_after("declined", 5s, "/hoard"); }
+
+TEST(LastRoom, IsNotOpenToAStoredTimer) { expect_booking_after("declined", 1ms, "/report"); }
+
 TEST(LastRoom, LetsNoCallLeaveAFullStore) {
   Driver shop("bookkeeper", spec_with_quota(2));
   while (shop.ask({"/note"}).status == 200) continue;
