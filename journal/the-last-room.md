@@ -13,6 +13,8 @@ The options below were reasoned. Only those in bold were built.
 
 A handler may sleep before it books, and then all 60 results would be let in on the same room. So large results that no commit has followed count against it, for up to 10 s, and only while the program has a wake-up within that time. That needs no timer of the engine's, and a program that gathers all its results first cannot hang by it.
 
+A handler may also await a GET before it books. That call then takes over the result's reservation, and the result's room counts as taken until the call ends. Its own result never waits for room, so none can wait on another for ever. A result is handed on four times at most, or a long poll would keep the reserve for good.
+
 | an entry of the agenda that cannot be put off | |
 | --- | --- |
 | Keep pages for moves | The index's leaves may all split, so no small number is enough. A store that is full already would stay stuck. |
@@ -29,4 +31,6 @@ Those before the mark come again together. The least of their own delays would h
 
 The guess was that a program which only charges would be refused as before. But one that books in two commits [charged without end](bugs/full-store-charges-without-end.md). The host cannot tell a charge from a call that frees room, so only one that says so leaves.
 
-**What is left.** A booking may still fail if it is far larger than its result and than every earlier one, or larger than the reserve, or if its handler waits for another call, or sleeps while other work fills the store. Calls that leave after a first result, and before there is a store, are not tracked. A full store must delete keys or get a larger quota before it can make any other call.
+Keeping half the margin from all ordinary commits, for one call at a time, was also reasoned. It takes that room from every guest, and a booking's second commit would be refused while its first let the next charge leave.
+
+**What is left.** A booking may still fail if it is far larger than its result and than every earlier one, or larger than the reserve, or if its handler waits for further charges, or sleeps while other work fills the store. Calls that leave after a first result, and before there is a store, are not tracked. A full store must delete keys or get a larger quota before it can make any other call.

@@ -16,7 +16,7 @@ So a wrong verdict on a lazy ticker costs a refusal that says why, where the opp
 
 - JavaScript hands the origin from each event to the timeouts and calls that it makes.
 - Go has no hook for that. Counting goroutines would miss one that begins as another ends, so the SDK reads a dump of all stacks. That is too dear for each request, and its watchdog may sleep for a second. So the host asks, by an event.
-- C has no runtime. A program whose first wait had no timeout has no ticker.
+- C has no runtime. A program whose first wait had no timeout has no ticker. If it had made no call either, it has no job, so an upgrade follows its chains until the limit. An overlap still gives them four links, since a job that a request began would pay twice for 120 s.
 
 Still unseen is work that is queued in memory for a job of the start. Two more bugs stay, whole or in part, because the host cannot see what memory means:
 

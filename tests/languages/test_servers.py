@@ -156,6 +156,10 @@ class YieldingGo(ClusterTest):
 class GoSdk(StockGo):
     GUEST = "sdk-go"
 
+    def test_it_reads_the_largest_body_whole_in_its_usual_memory(self):
+        for _ in range(2):
+            self.assertEqual(self.cluster.insist("server", "POST", "/read-all", bytes(16 << 20)).body, b"16777216")
+
     def test_its_heap_can_take_most_of_its_memory(self):
         self.assertEqual(self.get("/hoard").body, b"90")
 

@@ -3,7 +3,6 @@
 import re
 import signal
 import time
-import zlib
 from concurrent.futures import wait
 
 from harness import BUILD, wait_until
@@ -178,7 +177,7 @@ class Tellers(TellerScene):
         self.overlap_amid_unmarked_work("teller")
 
     def test_an_upgrade_waits_for_after_func_and_not_for_a_deadline(self):
-        self.serve("teller-go", "--restart-on-crash")
+        self.serve("teller-go", "--restart-on-crash", "--env=BY_SERVE=1")
         self.ask("/book-after-a-while")
         self.assertRefused(self.upgrade("--time-limit=1s", check=False), "has yet to end")
         self.ask("/book")
@@ -266,12 +265,6 @@ class Tellers(TellerScene):
         self.serve("teller")
         self.assertRefused(self.upgrade("--env=ASYNC=1", check=False), "as it started")
 
-    def test_go_reads_the_largest_body_whole_in_its_usual_memory(self):
-        self.serve("teller-go", "--env=BY_SERVE=1")
-        for size in (513, 16 << 20, 16 << 20):
-            body = (b"0123456" * (size // 7 + 1))[:size]
-            self.assertEqual(self.cluster.insist("shop", "POST", "/read-all", body).body, b"%d" % zlib.crc32(body))
-
     def test_go_collects_its_garbage_with_half_its_memory_live(self):
         self.serve("teller-go")
         self.assertEqual({self.ask(path).status for path in ["/keep"] * 16 + ["/litter"] * 80}, {200})
@@ -280,3 +273,13 @@ class Tellers(TellerScene):
         self.serve("teller-go", "--restart-on-crash", "--memory-mib=48")
         statuses = [self.ask("/keep").status for _ in range(24)]
         self.assertEqual(statuses[statuses.index(500):][:9], [500] * 8 + [200])
+
+    def test_a_go_guest_whose_memory_stays_full_ends_its_unmarked_work_first(self):
+        self.serve("teller-go", "--restart-on-crash", "--memory-mib=48")
+        self.ask("/book")
+        self.ask("/unmarked")
+        statuses = [self.ask("/keep").status for _ in range(24)]
+        self.assertEqual(statuses[-10:], [500] * 10)
+        self.ask("/book")
+        wait_until("it starts again", lambda: "memory stays full" in self.cluster.run("logs", "shop").stdout)
+        self.assertEqual(self.ask("/booked").body, b"+++")

@@ -40,6 +40,7 @@ var everyRelease = []patch{
 	{"crypto/ecdsa", "ecdsa.go", []string{"Sign", "SignASN1", "Verify", "VerifyASN1"}},
 	{"crypto/ed25519", "ed25519.go", []string{"NewKeyFromSeed", "Sign", "(priv PrivateKey) Sign", "Verify"}},
 	{"net/http", "http.go", []string{"knownRoundTripperImpl"}},
+	{"io", "io.go", []string{"ReadAll"}},
 	{"context", "context.go", []string{"WithDeadlineCause"}},
 	{"time", "time.go", []string{"AfterFunc", "(t *Timer) Stop", "(t *Timer) Reset"}},
 	{"sync", "sync.go", []string{"(m *Mutex) Lock", "(m *Mutex) TryLock", "(m *Mutex) Unlock",

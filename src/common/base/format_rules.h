@@ -69,6 +69,10 @@ constexpr Rule upgrades_by_stated_steps{Format::kFourth};
 constexpr Rule upgrades_without_guessing{Format::kFifth};
 // And a guest whose memory stays full is restarted. It goes by the format of its settings.
 constexpr Rule restarts_exhausted_guests{Format::kFifth};
+// A skip of the clock does not use up the time for which a server's replies are withheld.
+constexpr Rule withholds_through_skips{Format::kFifth};
+// At the limit on open requests, later ones wait for a stored timer as for a timeout.
+constexpr Rule awaits_stored_timers{Format::kFifth};
 // A crash is undone though the guest has taken results since the request, and it gets those again.
 constexpr Rule redelivers_results{Format::kFourth};
 

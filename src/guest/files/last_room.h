@@ -43,7 +43,8 @@ class LastRoom {
   void on_commit(int64_t pages_taken, bool is_booking);
 
   bool operator==(const LastRoom&) const = default;
-  TERCET_FIELDS(unbooked_, carriers_, in_hand_, awaits_commit_, is_in_timer_, largest_booking_, uncommitted_)
+  TERCET_FIELDS(unbooked_, carriers_, in_hand_, awaits_commit_, is_in_timer_, largest_booking_,
+                uncommitted_)
 
  private:
   // A result of a page or more, which no commit has followed. Its handler may be asleep.
@@ -78,8 +79,8 @@ class LastRoom {
   std::vector<Carrier> carriers_;   // In the order of their calls.
   std::optional<Carrier> in_hand_;  // The last result, until a commit or a call follows it.
   bool is_in_timer_ = false;
-  bool awaits_commit_ = false;      // None has followed the last result.
-  uint64_t largest_booking_ = 0;    // In pages.
+  bool awaits_commit_ = false;            // None has followed the last result.
+  uint64_t largest_booking_ = 0;          // In pages.
   std::vector<Uncommitted> uncommitted_;  // The oldest first.
 };
 

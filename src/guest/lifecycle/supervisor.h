@@ -227,7 +227,8 @@ class Supervisor {
   // For a program whose memory stays full: see Exhaustion.
   bool can_step_towards_restart() const {
     const Exhaustion& exhaustion = plain_.exhaustion.value;
-    return exhaustion.has_been_full() && exhaustion.wants_restart(process_->now()) && may_have_no_work();
+    return exhaustion.has_been_full() && exhaustion.wants_restart(process_->now()) &&
+           may_have_no_work();
   }
   void step_towards_restart();
 

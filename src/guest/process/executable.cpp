@@ -64,7 +64,6 @@ Result<Executable> Executable::load(ByteView binary) {
     executable.imports_saved |= import.name == "saved";
     executable.imports_check_input |= import.name == "check_input";
     executable.imports_store_commit |= import.name == "store_commit";
-    executable.imports_memory_mib |= import.name == "memory_mib";
     executable.imports_mark_transaction |= import.name == "mark_transaction";
   }
   const auto main = module->find_export("_start", wasm::ExternalKind::kFunction);

@@ -22,7 +22,6 @@ struct Executable {
   bool imports_saved = false;
   bool imports_check_input = false;
   bool imports_store_commit = false;
-  bool imports_memory_mib = false;
   bool imports_mark_transaction = false;
 };
 

@@ -65,17 +65,11 @@ std::vector<std::string> arguments_of(const GuestSpec& spec) {
   return all;
 }
 
-std::vector<std::string> environment_of(const GuestSpec& spec, const Executable& executable) {
+std::vector<std::string> environment_of(const GuestSpec& spec) {
   if (!spec.listen) return spec.env;
   std::vector<std::string> all{fmt::format("LISTEN_FD={}", ServerState::kListenerDescriptor),
                                fmt::format("EVENTS_FD={}", ServerState::kEventsDescriptor)};
   all.insert(all.end(), spec.env.begin(), spec.env.end());
-  // Without the SDK, Go's collector knows of no limit, and garbage can fill the memory. The text has
-  // one length, since the limit may rise just after the program has asked for the variables' size.
-  const auto sets_limit = [](const std::string& each) { return each.starts_with("GOMEMLIMIT="); };
-  if (format_rules::restarts_exhausted_guests(spec.format) && !executable.imports_memory_mib &&
-      std::ranges::none_of(spec.env, sets_limit))
-    all.push_back(fmt::format("GOMEMLIMIT={:04}MiB", spec.memory_mib * 4 / 5));
   return all;
 }
 
@@ -112,7 +106,7 @@ Result<std::unique_ptr<Process>> Process::open(const Executable& executable, con
                                  .format = spec.format,
                                  .limits = spec.listen ? ServerLimits::of(spec) : ServerLimits{},
                                  .arguments = arguments_of(spec),
-                                 .environment = environment_of(spec, executable),
+                                 .environment = environment_of(spec),
                                  .state = std::move(past->state),
                                  .files = std::move(mounted),
                                  .data_path = spec.data_path,
@@ -191,7 +185,8 @@ void Process::tell_reserve_of(const GuestEvent& event) {
   // A request may have the number of a call.
   const auto input = reserve.awaits(event.id) ? decode<Input>(event.input.view()) : std::nullopt;
   if (input && std::holds_alternative<CallResult>(*input)) {
-    last_room.is_carrier(event.id) ? reserve.release(event.id) : reserve.on_result_delivered(event.id);
+    last_room.is_carrier(event.id) ? reserve.release(event.id)
+                                   : reserve.on_result_delivered(event.id);
     if (context_.manages_last_room()) last_room.on_result(event.id, event.input.size(), uptime());
   }
   context_.apply_reserve();

@@ -192,7 +192,9 @@ bool Engine::run(VirtualTime horizon, uint64_t budget, std::vector<Output>& outp
 
 void Engine::skip_to(VirtualTime time) {
   is_in_mid_step_ = false;
-  if (format3_) format3_->extend_inheritance(std::max(0ns, time - process().now()));
+  const Duration skipped = std::max(0ns, time - process().now());
+  if (format3_) format3_->extend_inheritance(skipped);
+  if (format_rules::withholds_through_skips(format_)) replier_.withheld().on_skip(skipped);
   supervisor_.skip_to(time);
   plain_.resumed_at = std::max(plain_.resumed_at, time);
 }
@@ -276,7 +278,7 @@ VirtualTime Engine::next_plain_step() const {
 VirtualTime Engine::next_step_of_serving() const {
   const VirtualTime now = process().now();
   if (process().phase() == Phase::kRunning || takes_up_waiting_result() || takes_up_kept() ||
-      resumes_deferred_request())
+      resumes_deferred_request() || supervisor_.can_step_towards_restart())
     return now;
   VirtualTime event = takes_input_next() ? inbox_.next_time() : process().deadline();
   if (const VirtualTime until = braked_until(); until > now) event = std::min(event, until);
@@ -290,6 +292,20 @@ bool Engine::has_input_in_time() const {
 }
 
 VirtualTime Engine::braked_until() const {
+  const Exhaustion& exhaustion = supervisor_.plain().exhaustion.value;
+  if (!exhaustion.has_been_full() || is_halted()) [[likely]]
+    return braked_by_limits_until();
+  return std::max(braked_by_limits_until(), exhaustion.holds_requests_until());
+}
+
+// A stored timer for next week must not keep all requests out until then.
+bool Engine::has_timer() const {
+  return process().deadline() != kNever ||
+         (format_rules::awaits_stored_timers(format_) &&
+          process().next_timer() <= process().now() + CallSettings::kLongestReplyTimeout);
+}
+
+VirtualTime Engine::braked_by_limits_until() const {
   if (plain_.calls.outputs().empty() && requests().size() < OpenCalls::kLeastRequestLimit)
       [[likely]]
     return RequestBrake::kNoWait;
@@ -299,8 +315,7 @@ VirtualTime Engine::braked_until() const {
     return RequestBrake::kNoWait;
   // What a held guest has kept is a backlog too.
   const VirtualTime oldest = kept().empty() ? oldest_input_for_brake() : VirtualTime{};
-  return plain_.brake.value.until({plain_.calls, limits(), requests().size(),
-                                   process().deadline() != kNever, oldest,
+  return plain_.brake.value.until({plain_.calls, limits(), requests().size(), has_timer(), oldest,
                                    plain_.held_clock.value.paused_until()});
 }
 
@@ -388,6 +403,8 @@ void Engine::serve(VirtualTime time, VirtualTime horizon, uint64_t limit) {
     run_guest(horizon, limit);
   } else if (takes_up_waiting_result()) [[unlikely]] {
     take_waiting_result(time);
+  } else if (supervisor_.can_step_towards_restart()) [[unlikely]] {
+    supervisor_.step_towards_restart();
   } else if (takes_up_kept()) [[unlikely]] {
     if (!is_large(kept().first().encoded.size()) || !emitter_.gives_notice(time)) take_kept(time);
   } else if (resumes_deferred_request()) [[unlikely]] {
@@ -638,13 +655,14 @@ bool Engine::step_while_busy(VirtualTime time, VirtualTime horizon, uint64_t lim
 Finishing Engine::finishing() const {
   const bool is_thorough =
       format_rules::upgrades_without_guessing(format_) && !finishes_as_format3();
-  const bool has_calls = program_calls_through(UINT64_MAX) > 0;
+  const bool has_calls = has_open_call();
   // A program that ends its own jobs may still book their calls as it saves.
   const bool must_book_now = must_book_its_calls(process()) && !ends_its_own_jobs(process());
   const bool has_work =
       requests().size() > 0 ||
       (is_thorough && (process().marks().has_work || (must_book_now && has_unbooked_call())));
-  const bool follows_chains = is_thorough && plain_.links_awaited.value < CallChains::kMostLinks;
+  const bool follows_chains = is_thorough && (plain_.links_awaited.value < CallChains::kMostLinks ||
+                                              process().marks().unmarked_work.has_no_jobs());
   const bool can_go_on =
       has_calls || (is_thorough && has_work && process().deadline_as_uptime() != UINT64_MAX);
   return {supervisor_, has_work, follows_chains ? has_calls : awaits_calls(), plain_.refusal,

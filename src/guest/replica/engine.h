@@ -101,6 +101,7 @@ class Engine final : private Supervisor::Effects {
   bool gives_timers() override;
   VirtualTime held_until() const override { return plain_.held_clock.value.held_until(); }
   bool has_unbooked_call() const override;
+  bool has_open_call() const override { return program_calls_through(UINT64_MAX) > 0; }
   size_t open_requests() const override { return requests().size(); }
   bool has_request_through(uint64_t last) const override {
     return requests().has_any_through(last);
@@ -129,6 +130,8 @@ class Engine final : private Supervisor::Effects {
   bool may_see_next_input(VirtualTime now) const;
   VirtualTime oldest_input_for_brake() const;
   VirtualTime braked_until() const;
+  VirtualTime braked_by_limits_until() const;
+  bool has_timer() const;
   bool is_braked() const {
     const VirtualTime until = braked_until();
     return until != RequestBrake::kNoWait && until > process().now();

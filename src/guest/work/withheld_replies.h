@@ -51,6 +51,10 @@ class WithheldReplies {
     return first;
   }
 
+  // The server has had none of that time.
+  void on_skip(Duration skipped) {
+    for (Withheld& each : replies_) each.until += skipped;
+  }
   // For a successor, whose virtual time begins at this one.
   void count_from(VirtualTime origin) {
     for (Withheld& each : replies_) each.until = VirtualTime(std::max(0ns, each.until - origin));

@@ -127,6 +127,10 @@ func addRoutes() {
 		status, _ := strconv.Atoi(r.URL.RawQuery)
 		http.Error(w, "failed", status)
 	})
+	http.HandleFunc("/read-all", func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		fmt.Fprint(w, len(body))
+	})
 	http.HandleFunc("/hoard", func(w http.ResponseWriter, _ *http.Request) {
 		var mebibytes [][]byte
 		for len(mebibytes) < 90 {

@@ -4,8 +4,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"hash/crc32"
-	"io"
 	"log"
 	"net/http"
 	"os"
@@ -175,9 +173,6 @@ func route(reply http.ResponseWriter, request *http.Request) {
 		}
 		token, _ := tercet.Secret("token")
 		reply.Write(token)
-	case "/read-all":
-		body, _ := io.ReadAll(request.Body)
-		fmt.Fprint(reply, crc32.ChecksumIEEE(body))
 	case "/log":
 		os.WriteFile("/data/log", []byte("a line"), 0o600)
 	case "/keep":

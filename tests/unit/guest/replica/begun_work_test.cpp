@@ -1,4 +1,5 @@
 // Neither an upgrade nor a voluntary restart cuts off work, and no endless job holds them up.
+#include "guest/work/open_calls.h"
 #include "unit/guest/replica/driver.h"
 
 namespace tercet::replica {
@@ -230,6 +231,20 @@ TEST(DrainingProgram, LeavesEveryTimerToTheNewOne) {
   shop.run_for(5s);
   EXPECT_FALSE(shop.replica().is_settled());
   EXPECT_THAT(shop.log(), Not(HasSubstr("fired")));
+}
+
+TEST(UnansweredRequests, AreNotGivenUpWhileAStoredTimerWillSoonWakeTheProgram) {
+  for (const bool is_soon : {true, false}) {
+    Jobber shop(Jobber::spec());
+    shop.ask({"/timer", is_soon ? "9" : "600000"});
+    const InputId oldest = shop.send({"/hold"});
+    for (size_t more = 0; more < OpenCalls::limits_of(Jobber::spec()).requests; ++more)
+      shop.send({"/hold"});
+    shop.run_for(8s);
+    EXPECT_EQ(shop.reply_to(oldest).has_value(), !is_soon);
+    shop.run_for(2s);
+    EXPECT_EQ(shop.reply_to(oldest).value().status, 502);
+  }
 }
 
 TEST(LedgerInMemory, IsNotDiscardedWhateverTheStoreHolds) {

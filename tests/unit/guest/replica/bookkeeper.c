@@ -3,8 +3,9 @@
 // and /purge deletes up to 1,000. From /hoard on, a timer stores all that it can, and from /spool
 // on it writes all that it can to a file. A bank's answer "taken..." deletes the last record, and
 // "bulky" is booked with 60 kB. With $SLEEP it books only once no event has come for 10 ms.
-// With $LOOKS_UP it first awaits a GET. An answer "check" is not booked, but followed by the charge,
-// and "declined" is not booked at all. From /report on, a stored timer stores all that it can.
+// With $LOOKS_UP it first awaits a GET. An answer "check" is not booked, but followed by the
+// charge, and "declined" is not booked at all. From /report on, a stored timer stores all that it
+// can.
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -33,6 +34,11 @@ static int purge(int most) {
 
 static void hoard(void) {
   while (book(0) == 200) continue;
+}
+
+// As /hoard, in rows of 20 kB.
+static void pile(void) {
+  while (book(20000) == 200) continue;
 }
 
 static void spool(void) {
@@ -94,6 +100,8 @@ int main(void) {
       continue;
     } else if (event.kind == TERCET_TIMER) {
       if (tercet_take_timer(&(tercet_timer){0})) report();
+    } else if (tercet_equals(event.target, "/pile")) {
+      timer = pile;
     } else if (tercet_equals(event.target, "/report")) {
       tercet_watch_timers();
       report();

@@ -7,7 +7,7 @@
 //   /record   adds 20 kB to it                    /ask N    replies after a chain, and makes 3 more
 //   /charge   calls and adds that, or logs "no room"
 //   /doze     sleeps for 10 ms                    /drip N   calls after each of N idle seconds
-//   /lock     is exclusive until a chain ends
+//   /lock     is exclusive until a chain ends     /hold     is never answered
 //
 // With RUNTIME it says that it has nothing to save, and with SAVES it asks to stop, as the SDKs do.
 // With GREETS=N it begins a chain as it starts. With TELLS it logs two secrets before "booked".
@@ -67,6 +67,7 @@ static void run_timer(void) {
 
 static void serve(const tercet_event* request) {
   const long number = strtol(request->body.data, NULL, 10);
+  if (tercet_equals(request->target, "/hold")) return;
   if (tercet_equals(request->target, "/chain")) go_on(number);
   if (tercet_equals(request->target, "/ask")) {
     asker = request->id;

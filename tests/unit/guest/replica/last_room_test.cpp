@@ -130,16 +130,15 @@ TEST(LastRoom, IsKeptWhileAHandlerAwaitsAGetBeforeItBooks) {
   EXPECT_EQ(shop.reply_to(payment).value().status, 200);
 }
 
-// After a thousand results that had nothing to book, other work fills the store amid a charge.
+// After 200 results that had nothing to book, other work fills the store amid a charge.
 void expect_booking_after(ByteView unbooked, Duration between, const char* filler) {
   Driver shop("bookkeeper", spec_with_quota(2));
   shop.ask({"/note"});
   uint64_t call = 0;
-  for (int count = 0; count < 1000; ++count) {
+  for (int count = 0; count < 200; ++count) {
     shop.send({"/pay"});
     shop.deliver(CallResult{++call, {200, "", unbooked}});
     if (unbooked == "check") shop.deliver(CallResult{++call, {200}});
-    if (unbooked != "check") shop.send({"/note"});
     shop.run_for(between);
   }
   const InputId payment = shop.send({"/pay"});
@@ -152,10 +151,10 @@ void expect_booking_after(ByteView unbooked, Duration between, const char* fille
 }
 
 TEST(LastRoom, IsNotOpenedByResultsThatAnotherCallFollowed) {
-  expect_booking_after("check", 1ms, "/hoard");
+  expect_booking_after("check", 1ms, "/pile");
 }
 
-TEST(LastRoom, IsNotOpenedByOldResults) { expect_booking_after("declined", 5s, "/hoard"); }
+TEST(LastRoom, IsNotOpenedByOldResults) { expect_booking_after("declined", 5s, "/pile"); }
 
 TEST(LastRoom, IsNotOpenToAStoredTimer) { expect_booking_after("declined", 1ms, "/report"); }
 

@@ -194,6 +194,21 @@ TEST(Listening, AReplyIsWithheldUntilTheServerWaitsOrForATenthOfASecond) {
   }
 }
 
+TEST(Listening, ASkipAmidABadRequestsTurnMakesItsCrashFinalOnlyBeforeFormat5) {
+  for (const auto& [format, status] : {std::pair(Format::kFourth, 502), {Format::kFifth, 500}}) {
+    GuestSpec spec = listening("close");
+    spec.env.emplace_back("SCRIPT=ar1ar2s1c1s2");
+    spec.format = format;
+    Driver server("server", spec);
+    server.send(kGood);
+    const InputId bad = server.send(kBad);
+    server.run_for(10ms);
+    server.replica().skip_to(server.now() + 1s);
+    server.run_for(2s);
+    EXPECT_EQ(server.reply_to(bad).value().status, status);
+  }
+}
+
 TEST(Listening, ABackupHasTheRepliesThatAreWithheldUnlessTheyAreToBeTakenBack) {
   const Sent first{.target = "/count", .key = "k"};
   Driver sound = withholding_server("ar1ar2s1c1s2");
