@@ -41,14 +41,21 @@ paths:
         "400": {$ref: "#/components/responses/Problem", description: The request or its key is malformed.}
         "401": {$ref: "#/components/responses/Problem", description: The guest needs its callers' token.}
         "404": {$ref: "#/components/responses/Problem", description: There is no such guest.}
+        "408": {$ref: "#/components/responses/Problem", description: "The request took too long to arrive."}
+        "409": {$ref: "#/components/responses/Problem", description: "The first request with this key is saved, but unanswered."}
         "410": {$ref: "#/components/responses/Problem", description: "The key's reply is remembered no more, or it is a UUIDv7 older than the keys that are."}
         "413": {$ref: "#/components/responses/Problem", description: The body is too long.}
+        "414": {$ref: "#/components/responses/Problem", description: "The URL is too long."}
         "421": {$ref: "#/components/responses/Problem", description: This gateway is dedicated to another tenant.}
         "422": {$ref: "#/components/responses/Problem", description: The key was used with another request or with other credentials.}
+        "423": {$ref: "#/components/responses/Problem", description: "The guest was restored to an earlier state, and cannot tell whether the key was used."}
         "429": {$ref: "#/components/responses/Problem", description: Over the rate limit or the allowance of bytes. Not saved. See `Retry-After`.}
+        "431": {$ref: "#/components/responses/Problem", description: "The headers are too long."}
+        "500": {$ref: "#/components/responses/Problem", description: "The request crashed the guest, and was undone."}
         "502": {$ref: "#/components/responses/Problem", description: The guest gave no reply that HTTP allows.}
-        "503": {$ref: "#/components/responses/Problem", description: Not saved. See `Retry-After`.}
+        "503": {$ref: "#/components/responses/Problem", description: "Not saved. With no `Retry-After`, the guest has halted or has no room for this kind of key."}
         "504": {$ref: "#/components/responses/Problem", description: The outcome is unknown. Repeat with the same key.}
+        "505": {$ref: "#/components/responses/Problem", description: "The version of HTTP is not 1.0, 1.1 or 2."}
         default:
           description: The guest's voted reply. It may have any status, those above included.
           headers:
@@ -117,7 +124,7 @@ paths:
         "404": {$ref: "#/components/responses/Problem", description: There is none or it is another tenant's.}
         default: {$ref: "#/components/responses/Refusal"}
     delete:
-      summary: Stop a guest, and delete all that it saved.
+      summary: Stop a guest, and delete all that its hosts saved. Its archivers keep it for a day.
       operationId: stopGuest
       parameters: [{name: force, in: query, schema: {type: boolean}, description: Even if its archivers lack some of what it confirmed.}]
       requestBody: {required: false, content: {application/json: {schema: {$ref: "#/components/schemas/Stop"}}}}
@@ -1054,7 +1061,7 @@ components:
 
     Deployment:
       type: object
-      description: A tenant may lower limits but not raise them, and may not give what is marked as the operator's.
+      description: A tenant may raise limits only within its quota, and may not give what is marked as the operator's.
       required: [name, wasm]
       properties:
         name: {type: string}
@@ -1078,7 +1085,7 @@ components:
         public_only: {type: array, items: {type: string}, description: "For a restore: the allowed origins that lead only to public addresses."}
         secrets: {type: array, items: {type: string}, description: "For a restore: the kind and name of each that the guest had."}
         encrypted_secrets: {type: string, description: "For a restore: as in the backup."}
-        replicas: {type: integer, enum: [3, 4], default: 3, description: "With 4, one host's crash or pause costs it no pause. A large guest has four in any case."}
+        replicas: {type: integer, enum: [3, 4], default: 3, description: "With 4, one host's crash or pause costs it no pause. A large guest gets four unasked, where there is room."}
         restart_on_crash: {type: boolean, default: false, description: "After a crash that cannot be undone, it starts again on its files."}
         listen: {type: boolean, default: false, description: "Its requests come as HTTP/1.1, on the socket LISTEN_FD."}
         host_name: {type: string, description: "A DNS name at which the guest has the whole path. A tenant's must be under `TENANT.DOMAIN`, for a `--tenant-domain` of the controllers."}

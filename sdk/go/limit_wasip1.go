@@ -8,7 +8,7 @@ import (
 
 // How long a call may take.
 //
-// The guest's clock runs through a pause of the cluster, in which a call cannot leave. So a deadline
+// The guest's clock runs while the schedule holds a call back, which can take 2 s. So a deadline
 // can pass before the server has even been asked. The gateway times a call from when it sends it,
 // and always brings a result. It is told the time that is left, and its result decides.
 type limit struct {

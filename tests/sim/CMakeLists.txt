@@ -123,6 +123,8 @@ add_test(NAME sim.two-disks-lost-in-a-pause
          COMMAND simulate --story two-disks-lost-in-a-pause --seeds 100)
 add_test(NAME sim.two-disks-lost-under-a-new-gateway
          COMMAND simulate --story two-disks-lost-under-a-new-gateway --seeds 40)
+add_test(NAME sim.pause-as-clients-see-it
+         COMMAND simulate --story pause-as-clients-see-it --seeds 100)
 add_test(NAME sim.long-pause COMMAND simulate --story long-pause --seeds 20)
 # In this seed the hosts recover just as a slip ends on the top rung.
 add_test(NAME sim.top-rung-lets-go COMMAND simulate --story slow-replicas --first 11162 --seeds 1)

@@ -244,8 +244,9 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
     usage_.count({Verdict::kUnavailable});
     return respond({.verdict = Verdict::kReplied, .reply = {.response = kForkInReview}});
   }
-  if (hold() != Hold::kNone)
+  if (hold() == Hold::kReview)
     return refuse(Verdict::kUnavailable, "the guest awaits its tenant's review");
+  if (hold() != Hold::kNone) return refuse(Verdict::kUnavailable, "the guest is being stopped");
   if (archive_.blocks_replies(now, arrival.token == kSiblingToken))
     return refuse(Verdict::kUnavailable, kNotNow);
   if (pending_.full() || (is_large(size) && !pending_.has_room_for_large(size)))

@@ -41,6 +41,7 @@ Relay::Relay(Loop& loop, Network& network, const std::string& id, Duration allow
                   const Owner owner = handler_.find(guest).value_or(Owner{});
                   return RelayListener::Terms{owner.format, owner.bandwidth_mib};
                 }),
+      uploads_(loop, handler_.admits, std::bind_front(&Relay::take_admitted, this)),
       timer_(loop.make_timer([this] { review(); })) {}
 
 Result<Address> Relay::listen(const Address& address, std::string url) {
@@ -67,10 +68,19 @@ void Relay::take(const PassedRequest& request, AcceptedToken token, Respond resp
                     .reason = "The gateway is overloaded",
                     .leave_at = loop_.now() + kLateRefusal});
   }
-  if (!handler_.admits(request.guest, size_of(request.input), loop_.now() - request.due)) {
-    return respond(
-        {.verdict = Verdict::kRateLimited, .reason = "over the guest's allowance of bytes"});
+  const bool is_sibling = token.mark == kSiblingToken;
+  if (!uploads_.has_one_ahead_of(request) &&
+      handler_.admits(request.guest, size_of(request.input), loop_.now() - request.due)) {
+    return take_admitted(request, token, std::move(respond));
   }
+  // A sibling's call could not wait that long: see kLongestWayToASibling.
+  const std::optional<Owner> owner = handler_.find(request.guest);
+  if (!owner || is_sibling)
+    return respond({.verdict = Verdict::kRateLimited, .reason = UploadLines::kOverAllowance});
+  uploads_.add(request, token, owner->bandwidth_mib, std::move(respond));
+}
+
+void Relay::take_admitted(const PassedRequest& request, AcceptedToken token, Respond respond) {
   // Of two gateways that disagree about the token, the one that has heard more is right.
   const std::optional<Owner> known = token.mark == 0 ? std::nullopt : handler_.find(request.guest);
   // But the mark stays on a key that lacks its token, so that the guest's frontend refuses it.
@@ -150,6 +160,7 @@ void Relay::hold(Errand errand, const ClientInput& input) {
 
 void Relay::withdraw(const Withdrawal& withdrawal) {
   handler_.withdraw(withdrawal);
+  uploads_.withdraw(withdrawal);
   if (const auto held = held_.find(withdrawal.guest); held != held_.end()) {
     for (HeldErrand& each : std::exchange(held->second.errands, {})) {
       if (!withdrawal.covers(each.errand.arrival)) {
