@@ -159,6 +159,7 @@ void Rebuilder::weigh(Round& round) {
     }
     if (!testimony.is_proven) continue;
     const GuestSpec& spec = newest_config(testimony.holdings).spec;
+    proven_format_ = std::max(proven_format_, spec.format);
     round.namesakes[spec.name].push_back({guest, spec.born});
   }
 }
