@@ -1555,6 +1555,7 @@ components:
       properties:
         name: {type: string}
         succession: {type: integer, description: "Names a guest together with its continuations."}
+        was_superseded: {type: boolean, description: "Another guest had its name after it was lost, so it may lack that one's calls."}
 
     Archiver:
       type: object

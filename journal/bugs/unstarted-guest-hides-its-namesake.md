@@ -6,8 +6,8 @@ Found by: the simulator's story `rival-commands`. Models that tested the runbook
 
 **Cause.** The archive took the newest log of a name for its last guest, though nothing could be replayed from it. `restore --site` had its own copy of the announcement.
 
-**Mend.** An archiver leaves out a stopped guest whose log it has from the first entry, with no snapshot. Both restores share one announcement, and the stop warns.
+**Mend.** The record of the stop says that the guest was starting, and a restore passes over such a guest if most archivers cannot replay it. At first each archiver judged that from its own log. Four of 2,000 seeds then failed, as when just one had the snapshot. Both restores share one announcement, and the stop warns.
 
 **Test.** `cluster.fork_words`. `rival-commands` no longer falls back on the file.
 
-**Cost.** A guest that served unarchived from its start, and was stopped with `--force`, is passed over too. The command says which guest it brought back.
+**Cost.** A member in each record of a stop.

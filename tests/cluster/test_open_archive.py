@@ -58,19 +58,6 @@ class Histories(SiteTest):
         demand(restored.returncode == 0, restored.stderr)
 
 
-class FullDisks(SiteTest):
-    @open_bug
-    def test_a_planned_move_ends_or_is_refused_whole_if_only_the_reserve_is_free(self):
-        cluster = self.start(hosts=3, archivers=1)
-        cluster.deploy("till")
-        self.await_archived()
-        (self.archive_of("a1") / "ballast").write_bytes(bytes(59 << 20))
-        self.launch("a1", preload="small_disk")
-        if cluster.run("stop", "till", "--yes", "--backup", cluster.folder / "move", check=False).returncode == 0:
-            restored = cluster.run("restore", "till", cluster.folder / "move", "--continue", check=False)
-            demand(restored.returncode == 0, restored.stderr)
-
-
 class CopiesInS3(BucketTest):
     @open_bug
     def test_a_guest_that_was_stopped_in_an_outage_of_s3_does_not_serve_again(self):

@@ -2,23 +2,12 @@
 
 import shutil
 
-from harness import fresh_key, request, wait_until
-from ledgers import LARGE, LargeLedgerTest
+from harness import fresh_key, request
 from open_bugs import demand, open_bug
-from test_restore_sources import SourceTest
+from shops import ShopTest
 
 
-class Restores(SourceTest, LargeLedgerTest):
-    @open_bug
-    def test_the_only_archiver_may_lose_its_disk_while_a_large_ledger_is_fetched(self):
-        cluster = self.start(hosts=3, archivers=1)
-        self.open_ledger(*LARGE)
-        self.await_archived()
-        restore = self.lose_the_archiver_once_replaced("books")
-        wait_until("the restore has ended, or keeps failing", lambda: restore.poll() is not None or
-                   (cluster.folder / "logs/c1.log").read_text().count("its restore has failed") > 1)
-        demand(restore.poll() == 0, "the ledger's pages are lost")
-
+class Restores(ShopTest):
     @open_bug
     def test_a_copy_of_a_file_is_not_continued_on_another_cluster(self):
         file, key = self.start(hosts=3).folder / "backup", fresh_key()

@@ -137,6 +137,12 @@ class Records(TillTest):
         self.cluster.up()
         self.assertEqual(self.pay(), 2)
 
+    def test_a_time_that_no_archiver_has_any_more_is_given_up(self):
+        self.leave_record(is_held=True, until=10**9)
+        self.cluster.up()
+        self.assertEqual(self.pay(), 2)
+        self.assertIn("cannot go back in time", (self.cluster.folder / "logs/c1.log").read_text())
+
     def test_a_damaged_one_keeps_the_original_held_and_a_stop_asks_the_archive_again(self):
         self.leave_record(is_held=True, generation="damaged")
         self.cluster.up()

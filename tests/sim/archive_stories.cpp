@@ -98,7 +98,7 @@ class ArchiveStory {
     for (run.pass(1s); tries > 0 && !is_restored_; --tries) {
       with_leader([this](controller::Controller& leader) {
         leader.restore_site([this, &leader](const auto& guests) {
-          for (const auto& [name, succession] :
+          for (const auto& [name, succession, was_superseded] :
                guests.value_or(std::vector<controller::ArchivedGuest>()))
             restore(leader, {name, succession});
         });

@@ -38,6 +38,9 @@ Result<> HostNode::open(Disk& disk, cluster::HostRecord self, host::Host::Option
   options.bytes_fetched = [this](const std::string& hash) {
     return agent_->modules().fetcher().bytes_fetched(hash);
   };
+  options.on_starved = [this](const std::string& origin) {
+    agent_->modules().report_starved(origin);
+  };
   options.may_drop_module = [this](const std::string& hash) {
     return agent_->modules().may_drop(hash);
   };

@@ -47,7 +47,7 @@ Archiver::Archiver(cluster::Context context, std::string id, std::unique_ptr<Arc
                   feeds_.report_soon(succession);
                 }),
       feeds_({context_.loop, *store_, modules_, options_.snapshots, cold_, verifier_},
-             context_.network, context_.log,
+             context_.network, room_, context_.log,
              [this](const GuestSpec& spec) { site_->on_fed(spec); }),
       replays_(context_.loop, *store_, cold_, options_.replay, options_.replays_at_once) {}
 
@@ -292,6 +292,9 @@ AskRoom::Answer Archiver::room() const {
   for (const auto& [tenant, bytes] : store_->catalog().bytes_beside_running_guests())
     room.uses.push_back({tenant, bytes});
   room.is_refilling = refiller_->is_refilling();
+  if (room.spare < kMaxModuleSize) {
+    for (const auto& [hash, blob] : store_->catalog().blobs()) room.blobs.push_back(checksum(hash));
+  }
   return room;
 }
 
@@ -317,7 +320,6 @@ AskSuccessions::Answer Archiver::find_successions(const AskSuccessions& asked) c
   AskSuccessions::Answer found;
   for (const auto& [id, succession] : store_->catalog().successions()) {
     if (succession.runs.empty() || succession.runs.back().spec.name != asked.name) continue;
-    if (succession.ended_unstarted()) continue;
     SuccessionSummary& summary = found.emplace_back(summarize(succession));
     const auto range =
         asked.until ? store_->catalog().range_through(succession, *asked.until) : std::nullopt;

@@ -29,6 +29,7 @@ class Archiver {
     bool keeps_parity = false;  // For want of others in its set.
     // See AskRoom.
     std::function<uint64_t()> spare_bytes = [] { return UINT64_MAX; };
+    std::function<uint64_t()> free_bytes = [] { return UINT64_MAX; };
     // S3 has every catalog that was written before this time. Null without S3.
     std::function<RealTime()> copied_through;
     // Turns the address that was bound into the one at which other nodes reach it.
@@ -104,6 +105,10 @@ class Archiver {
   ModuleKeeper modules_;
   ColdArchive cold_;
   CopyVerifier verifier_;
+  TenantRoom room_{
+      context_.loop, *store_, cold_,
+      [this] { return site_->has_current_peers() ? options_.free_bytes() : UINT64_MAX; },
+      context_.log};
   FeedServer feeds_;
   ReplayQueue replays_;
   FileScrubber scrubber_{context_.loop, *store_, options_.keeps_parity,

@@ -130,7 +130,8 @@ storage::ColdRoot ColdArchive::keep(GuestId succession, const cold::SharedVersio
 }
 
 void ColdArchive::fetch(Network& network, const GuestSpec& spec, const Member& host,
-                        const cold::PageHash& root, OnFetched done) {
+                        const cold::PageHash& root, std::function<bool(size_t)> take_room,
+                        OnFetched done) {
   const GuestId succession = succession_of(spec);
   Entry& entry = entry_of(succession);
   TERCET_CHECK(!entry.fetch);
@@ -161,7 +162,10 @@ void ColdArchive::fetch(Network& network, const GuestSpec& spec, const Member& h
   entry.fetch = std::make_unique<host::TreeFetch>(
       loop_, network.connect(host.address, the_node(Role::kHost, host.host.value)),
       protocol::encode_hello({host.host, {{spec.id, protocol::kColdPages}}}),
-      host::TreeFetch::Order{entry.shelf.base_for_fetch(), {{cold::kRootPosition, root}}}, take);
+      host::TreeFetch::Order{.base = entry.shelf.base_for_fetch(),
+                             .targets = {{cold::kRootPosition, root}},
+                             .take_room = std::move(take_room)},
+      take);
 }
 
 void ColdArchive::on_adopted(GuestId succession) {
@@ -193,6 +197,10 @@ uint64_t ColdArchive::bytes() const {
   uint64_t total = 0;
   for (const auto& [succession, entry] : entries_) total += entry.shelf.file->size();
   return total;
+}
+
+uint64_t ColdArchive::bytes_in_use(GuestId succession) const {
+  return entries_.contains(succession) ? entries_.at(succession).shelf.file->usage().used : 0;
 }
 
 void ColdArchive::do_housekeeping() {

@@ -34,7 +34,7 @@ class ColdArchive {
   // the host has not given all. What it has given is not asked of the next.
   using OnFetched = std::function<void(std::optional<storage::ColdRoot>)>;
   void fetch(Network& network, const GuestSpec& spec, const Member& host,
-             const cold::PageHash& root, OnFetched done);
+             const cold::PageHash& root, std::function<bool(size_t)> take_room, OnFetched done);
   // The catalog has taken runs from another archiver, whose pages have just been read.
   void on_adopted(GuestId succession);
   bool is_fetching(GuestId succession) const;
@@ -45,6 +45,8 @@ class ColdArchive {
   bool lacks_pages_of(const LogRun& run) const;
 
   uint64_t bytes() const;
+  // Its file has free slots too, which later pages fill.
+  uint64_t bytes_in_use(GuestId succession) const;
 
  private:
   struct Entry {

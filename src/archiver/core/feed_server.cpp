@@ -59,6 +59,10 @@ bool FeedServer::on_message(GatewayFeeds& gateway, ForGuest<FromGateway> address
   }
 
   if (auto* saved = std::get_if<SavedEntries>(&addressed.message)) {
+    if (!room_.take(follower.spec().tenant, saved->packed.bytes.size())) {
+      refuse_feed(addressed.succession);
+      return true;
+    }
     counters_.log_bytes += saved->packed.bytes.size();
     if (!follower.append(std::move(*saved))) return false;
     note_agreement(addressed.succession, *follower.run());
@@ -110,7 +114,17 @@ void FeedServer::open(GatewayFeeds& gateway, Epoch epoch, OpenFeed opened) {
                    std::make_unique<LogFollower>(parts_, epoch, std::move(opened),
                                                  [this, id] { report_soon(id); }),
                    checksum(parts_.loop.random_bytes(8)) % 64};
-  report_soon(id);
+  // Its settings have been taken, so a shorter retention can make room.
+  room_.take(sessions_.at(id).follower->spec().tenant, 0) ? report_soon(id) : refuse_feed(id);
+}
+
+void FeedServer::refuse_feed(GuestId succession) {
+  TERCET_PROBE("archiver: had no room for a feed");
+  const Session session = std::move(sessions_.extract(succession).mapped());
+  const LogFollower& follower = *session.follower;
+  session.gateway->link->send(
+      encode(ForGuest<ToGateway>{succession, follower.spec().id, follower.epoch(), NoRoom{}}));
+  parts_.store.on_refused(succession);
 }
 
 void FeedServer::seal(GuestId succession, uint64_t generation) {
@@ -135,6 +149,7 @@ void FeedServer::fetch_snapshot(GuestId succession, Session& session,
                                 const std::vector<Member>& suppliers) {
   if (unconfirmed_.contains(succession)) ++unconfirmed_.at(succession).reminders;
   const LogFollower& follower = *session.follower;
+  if (room_.is_shut_out(follower.spec().tenant)) return refuse_feed(succession);
   const StoredLog status = follower.status();
   if (status.wants_snapshot == 0 || suppliers.empty() || fetches_.contains(succession) ||
       unconfirmed_.contains(succession) || parts_.cold.is_fetching(succession) ||
@@ -157,7 +172,8 @@ void FeedServer::fetch_snapshot(GuestId succession, Session& session,
     confirm_snapshot(succession);
   };
   fetches_[succession].transfer = std::make_unique<SnapshotFetch>(
-      parts_.loop, network_, parts_.store, follower.spec(), supplier, status.wants_snapshot, take);
+      parts_.loop, network_, parts_.store, follower.spec(), supplier, status.wants_snapshot,
+      std::bind_front(&TenantRoom::take, &room_, follower.spec().tenant), take);
 }
 
 void FeedServer::note_agreement(GuestId succession, const LogRun& run) {
@@ -219,8 +235,10 @@ void FeedServer::add_base(AddBase added, const Member& supplier) {
   };
   const ColdArchive::OnFetched done = lifetime_.guard(record);
   const cold::PageHash& root = added.base.cold.ref.hash;
-  root.is_zero() ? done(storage::ColdRoot{})
-                 : parts_.cold.fetch(network_, added.base.spec, supplier, root, done);
+  root.is_zero()
+      ? done(storage::ColdRoot{})
+      : parts_.cold.fetch(network_, added.base.spec, supplier, root,
+                          std::bind_front(&TenantRoom::take, &room_, added.base.spec.tenant), done);
 }
 
 void FeedServer::discard_file_of(const ReplayBase& base) {

@@ -6,6 +6,7 @@
 #include <list>
 
 #include "archiver/core/log_follower.h"
+#include "archiver/core/tenant_room.h"
 
 namespace tercet::archive {
 
@@ -17,10 +18,14 @@ class FeedServer {
     uint64_t snapshots_failed = 0;  // That a host had begun to send.
   };
 
-  FeedServer(const LogFollower::Dependencies& parts, Network& network,
+  FeedServer(const LogFollower::Dependencies& parts, Network& network, TenantRoom& room,
              std::function<void(const std::string&)> warn,
              std::function<void(const GuestSpec&)> on_fed)
-      : parts_(parts), network_(network), warn_(std::move(warn)), on_fed_(std::move(on_fed)) {}
+      : parts_(parts),
+        network_(network),
+        room_(room),
+        warn_(std::move(warn)),
+        on_fed_(std::move(on_fed)) {}
 
   // After its ArchiverHello.
   void adopt(std::unique_ptr<Link> link);
@@ -71,6 +76,7 @@ class FeedServer {
   bool on_frame(GatewayFeeds& gateway, const SharedBytes& frame);
   bool on_message(GatewayFeeds& gateway, ForGuest<FromGateway> addressed);
   void open(GatewayFeeds& gateway, Epoch epoch, OpenFeed opened);
+  void refuse_feed(GuestId succession);
   void close(const GatewayFeeds& gateway);
 
   void fetch_snapshot(GuestId succession, Session& session, const std::vector<Member>& suppliers);
@@ -84,6 +90,7 @@ class FeedServer {
 
   const LogFollower::Dependencies parts_;
   Network& network_;
+  TenantRoom& room_;
   const std::function<void(const std::string&)> warn_;
   const std::function<void(const GuestSpec&)> on_fed_;
   std::list<GatewayFeeds> gateways_;

@@ -16,7 +16,11 @@ const LogRun* LogFollower::run() const {
   const Succession* succession = parts_.store.catalog().find(succession_of(spec_));
   if (!succession || succession->runs.empty()) return nullptr;
   const LogRun& last = succession->runs.back();
-  return last.spec.id == spec_.id && !last.is_copy ? &last : nullptr;
+  // A guest that is brought back after a seal has a later generation. Under that, a run that is
+  // behind would pass for the longest.
+  const bool is_same =
+      last.spec.id == spec_.id && last.end().generation == spec_.archive.value.generation;
+  return is_same && !last.is_copy ? &last : nullptr;
 }
 
 void LogFollower::revise(GuestSpec spec) {

@@ -145,6 +145,7 @@ void SiteWatcher::follow(const std::vector<Store::Item>& changes) {
   }
   // At once: a new guest may reply within milliseconds.
   if (!has_changed) return;
+  mark_lost_guests();
   record_site();
   strike_taken_over();
 }
@@ -188,6 +189,28 @@ void SiteWatcher::on_stopped(const StopNotice& stop) {
   if (stop.revision <= mirror_.revision()) return;
   unseen_stops_.push_back(stop);
   record_site();
+}
+
+// However a lost site's guest has come back, or lost its name, a later restore must know of it.
+void SiteWatcher::mark_lost_guests() {
+  if (site().empty()) return;
+  constexpr size_t kMostAtOnce = 100;  // Inside the store's limit on one transaction.
+  std::vector<Store::Transaction> batches;
+  for (const auto& [id, former] : store_.catalog().sites()) {
+    if (id == site()) continue;
+    for (const auto& [name, succession] : former.guests) {
+      const auto bearer = guests_.find(name);
+      if (bearer == guests_.end() || bearer->second.succession == GuestId{}) continue;
+      const std::string mark = bearer->second.succession == succession
+                                   ? keys::taken_over(id, succession)
+                                   : keys::superseded(id, succession);
+      if (mirror_.get(mark).value) continue;
+      if (batches.empty() || batches.back().writes.size() == kMostAtOnce) batches.emplace_back();
+      batches.back().writes.push_back({mark, "{}"});
+    }
+  }
+  for (Store::Transaction& batch : batches)
+    context_.store.commit(std::move(batch), [](const auto&) {});
 }
 
 // This archiver was away while those guests were listed here.

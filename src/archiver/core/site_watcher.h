@@ -23,6 +23,8 @@ class SiteWatcher {
               Seal seal);
 
   bool is_registered() const;
+  // No node is of a release before format 5.
+  bool has_current_peers() const { return has_current_peers_; }
   // It has no peers while the cluster's format lets an archiver be of an earlier release.
   OwnSet own_set() const;
   bool lists(GuestId succession) const;
@@ -52,6 +54,7 @@ class SiteWatcher {
   void remember();
   void record_site();
   void strike_taken_over();
+  void mark_lost_guests();
   cluster::PulseRecord pulse() const;
   void record_token(const GuestSpec& listed);
   std::string site() const;

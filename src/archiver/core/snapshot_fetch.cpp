@@ -68,9 +68,10 @@ class SnapshotFetch::Import {
 
 SnapshotFetch::SnapshotFetch(Loop& loop, Network& network, ArchiveStore& store,
                              const GuestSpec& spec, const Member& supplier, Index at_least,
-                             Done done)
+                             std::function<bool(size_t)> take_room, Done done)
     : loop_(loop),
       at_least_(at_least),
+      take_room_(std::move(take_room)),
       done_(std::move(done)),
       base_{.spec = spec, .modules = modules_of(spec), .file = store.draw_name("snapshot")},
       import_(std::make_shared<Import>(store, spec, base_.file)),
@@ -105,9 +106,9 @@ void SnapshotFetch::on_message(const SharedBytes& message) {
     size = header->core_size / 32;  // The host checks all of its core before it sends any.
   }
   // An earlier revision may have had larger limits.
-  const bool is_sound = base_.checkpoint.index >= at_least_ &&
-                        parts_.size() <= host::kPartsInFlight &&
-                        base_.size <= 4 * host::room_for_snapshot(base_.spec);
+  const bool is_sound =
+      base_.checkpoint.index >= at_least_ && parts_.size() <= host::kPartsInFlight &&
+      base_.size <= 4 * host::room_for_snapshot(base_.spec) && take_room_(message.size());
   allowed_until_ += static_cast<int64_t>(size) * kSupplierPatiencePerByte;
   if (!is_sound) {
     link_.reset();

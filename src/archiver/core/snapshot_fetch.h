@@ -15,7 +15,8 @@ class SnapshotFetch {
   using Done = std::function<void(Result<ReplayBase>)>;
 
   SnapshotFetch(Loop& loop, Network& network, ArchiveStore& store, const GuestSpec& spec,
-                const Member& supplier, Index at_least, Done done);
+                const Member& supplier, Index at_least, std::function<bool(size_t)> take_room,
+                Done done);
   ~SnapshotFetch();
 
   // As its host names it, once that has answered.
@@ -31,6 +32,7 @@ class SnapshotFetch {
 
   Loop& loop_;
   const Index at_least_;
+  const std::function<bool(size_t)> take_room_;
   Done done_;
   ReplayBase base_;
   std::shared_ptr<Import> import_;  // One job at a time uses it, off the loop.

@@ -15,6 +15,11 @@ namespace {
 
 unsigned replays_at_once() { return net::EventLoop::guest_threads({}); }
 
+uint64_t free_bytes_in(const std::filesystem::path& folder) {
+  std::error_code unknown;
+  return std::filesystem::space(folder, unknown).available;
+}
+
 // Deployments leave a fortieth of the disk free, or 1 GiB of a large one.
 uint64_t spare_bytes_in(const std::filesystem::path& folder) {
   std::error_code unknown;
@@ -49,6 +54,7 @@ class ArchiverRole final : public node::NodeRole {
                               .replay = std::bind_front(replay_in_child, options_.data_dir),
                               .replays_at_once = replays_at_once(),
                               .spare_bytes = std::bind_front(spare_bytes_in, options_.data_dir),
+                              .free_bytes = std::bind_front(free_bytes_in, options_.data_dir),
                               .advertise = std::bind_front(&node::Node::advertised, &node_)};
     options.keeps_parity = options_.set_size == 1;
     options.store.on_failure = [this](const Error& error) {

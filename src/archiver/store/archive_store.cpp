@@ -149,6 +149,7 @@ void ArchiveStore::record(CatalogChange change) {
   if (unwritten_.empty()) encode_to(unwritten_, ++last_block_);
   encode_to(unwritten_, change);
   if (const auto* skip = std::get_if<SkipBlocks>(&change)) last_block_ = skip->last;
+  if (const auto* fed = std::get_if<AppendEntries>(&change)) refused_.erase(fed->succession);
   for (const std::string& file : files_named_by(change)) {
     recorded_files_.insert(file);
     names_new_files_ = true;
@@ -220,7 +221,8 @@ void ArchiveStore::close_files() {
   is_closing_due_ = false;
   journal_bytes_ = 0;
   Catalog::Closing closing = catalog_.close_logs([this] { return draw_name("entries"); });
-  catalog_.grow_older(loop_.now() - std::exchange(aged_at_, loop_.now()));
+  catalog_.grow_older(loop_.now() - std::exchange(aged_at_, loop_.now()),
+                      std::exchange(refused_, {}));
   const bool may_delete = pin_.use_count() == 1;
   if (may_delete) catalog_.prune(loop_.wall_time(), options_.keep_stopped);
 

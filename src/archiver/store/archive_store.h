@@ -44,6 +44,8 @@ class ArchiveStore {
   void when_durable(Task task);
   // Later, once all that has been recorded is in closed files.
   void when_closed(Task task);
+  // See Succession::refused_for.
+  void on_refused(GuestId succession) { refused_.insert(succession); }
   bool is_closing() const { return is_closing_; }
   bool expires_soon(Duration stopped_for) const {
     return stopped_for + 2 * options_.journal_age >= options_.keep_stopped;
@@ -110,6 +112,7 @@ class ArchiveStore {
   size_t journal_bytes_ = 0;
   uint64_t closed_bytes_ = 0;
   RealTime aged_at_ = loop_.now();
+  std::set<GuestId> refused_;  // Since then.
   bool is_closing_due_ = false;
   bool is_closing_ = false;
   std::vector<Task> awaiting_closing_;

@@ -88,23 +88,21 @@ bool Succession::has_open_entries() const {
   return std::ranges::any_of(runs, [](const LogRun& run) { return !run.open_entries.empty(); });
 }
 
-bool Succession::ended_unstarted() const {
-  return notes.stopped == id && std::ranges::all_of(runs, [&](const LogRun& run) {
-           return run.spec.id == id && run.first == Checkpoint{}.index && run.bases.empty() &&
-                  !run.is_copy;
-         });
+uint64_t Succession::bytes_of_files() const {
+  uint64_t files = 0;
+  for (const LogRun& run : runs) {
+    for (const ClosedLog& log : run.logs) files += log.size;
+    for (const ReplayBase& base : run.bases) files += base.size;
+  }
+  return files;
 }
 
 uint64_t Succession::bytes() const {
-  uint64_t files = 0, pages = 0;
+  uint64_t pages = 0;
   for (const LogRun& run : runs) {
-    for (const ClosedLog& log : run.logs) files += log.size;
-    for (const ReplayBase& base : run.bases) {
-      files += base.size;
-      pages = std::max(pages, base.cold.file_size);
-    }
+    for (const ReplayBase& base : run.bases) pages = std::max(pages, base.cold.file_size);
   }
-  return files + pages;
+  return bytes_of_files() + pages;
 }
 
 std::optional<Catalog> Catalog::parse(const Printed& printed) {
@@ -143,7 +141,7 @@ void Catalog::apply(CatalogChange change) {
           [&](AppendEntries& appended) {
             Succession& fed = successions_.at(appended.succession);
             // A gateway that still sends entries has the guest, whatever etcd says.
-            fed.notes.stopped_for = {};
+            fed.notes.stopped_for = fed.refused_for = {};
             append_entries(fed.runs.back(), std::move(appended.saved));
           },
           [&](ReviseSpec& revised) {
@@ -264,7 +262,7 @@ std::set<GuestId> Catalog::successions_with_recorded_stops() const {
   return stopped;
 }
 
-void Catalog::grow_older(Duration passed) {
+void Catalog::grow_older(Duration passed, const std::set<GuestId>& refused) {
   for (const GuestId id : successions_with_recorded_stops())
     succession(id).notes.stopped = succession(id).runs.back().spec.id;
   const std::set<GuestId> listed = listed_successions();
@@ -272,6 +270,7 @@ void Catalog::grow_older(Duration passed) {
     const bool was_stopped =
         each.unlisted_since && !listed.contains(id) && may_have_been_stopped(each);
     each.notes.stopped_for = was_stopped ? each.notes.stopped_for + passed : Duration{};
+    if (refused.contains(id)) each.refused_for += passed;
   }
   for (auto& [hash, blob] : blobs_) blob.age += passed;
 }
@@ -311,8 +310,9 @@ void Catalog::prune_runs(Succession& succession, WallTime now) const {
   std::vector<LogRun>& runs = succession.runs;
   if (runs.empty()) return;
   // By the gateway's calendar as well as this one.
-  const WallTime oldest = std::min(now, runs.back().ends_at() + succession.notes.stopped_for) -
-                          runs.back().spec.archive.value.retention;
+  const Duration since_end = succession.notes.stopped_for + succession.refused_for;
+  const WallTime oldest =
+      std::min(now, runs.back().ends_at() + since_end) - runs.back().spec.archive.value.retention;
   const std::optional<ReplayRange> best = best_range(succession);
   const uint64_t best_run = best ? best->run->number : 0;
   const Index best_base = best ? best->base->checkpoint.index : 0;

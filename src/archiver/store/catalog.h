@@ -87,12 +87,12 @@ struct Succession {
   std::vector<LogRun> runs;
   std::optional<WallTime> unlisted_since;  // No site has had a guest of it since.
   SuccessionNotes notes;
+  Duration refused_for{};  // Its feed, for want of room. Its history must expire all the same.
 
   bool has_open_entries() const;
-  // Its only guest came from a file, and was stopped before it had a snapshot, so before any input.
-  bool ended_unstarted() const;
   // Of its closed files and cold pages, without its modules.
   uint64_t bytes() const;
+  uint64_t bytes_of_files() const;
   TERCET_FIELDS(id, generation, runs, unlisted_since)
 };
 
@@ -194,7 +194,7 @@ class Catalog {
   // Lists each run's open entries as a file, which the caller must write.
   using Closing = std::vector<std::pair<std::string, std::vector<PackedEntries>>>;
   Closing close_logs(const std::function<std::string()>& draw_name);
-  void grow_older(Duration passed);
+  void grow_older(Duration passed, const std::set<GuestId>& refused = {});
   // Drops what no restore within a guest's retention needs, and guests stopped for `keep_stopped`.
   // The calendar may be wrong, so whatever goes is old enough by grow_older() too.
   void prune(WallTime now, Duration keep_stopped);

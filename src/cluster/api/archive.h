@@ -43,7 +43,8 @@ struct StopRequest : HoldRequest {
 struct ArchivedGuestView {
   std::string name;
   uint64_t succession = 0;
-  TERCET_FIELDS(name, succession)
+  bool was_superseded = false;
+  TERCET_FIELDS(name, succession, was_superseded)
 };
 
 struct HeldCallView {

@@ -7,6 +7,8 @@
 namespace tercet::cluster {
 namespace {
 
+constexpr format_rules::Rule reports_starvation{Format::kFifth};
+
 // An order lapses if it is neither repeated nor made use of for this long.
 constexpr Duration kModuleOrderLife = 5s;
 
@@ -81,6 +83,11 @@ bool HostModules::may_drop(const std::string& hash) {
     return true;
   uplink_.send(ModuleReport{hash, ModuleReport::State::kUnused});
   return false;
+}
+
+void HostModules::report_starved(const std::string& origin) {
+  if (reports_starvation(uplink_.cluster_format()))
+    uplink_.send(ModuleReport{origin, ModuleReport::State::kStarved});
 }
 
 void HostModules::allow(const HostId& host, const std::string& hash) {

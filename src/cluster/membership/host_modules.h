@@ -34,6 +34,7 @@ class HostModules {
   void on_order(const ModuleOrder& order);
   // For a module that no replica here needs. Ask again in a while if it is false.
   bool may_drop(const std::string& hash);
+  void report_starved(const std::string& origin);
 
  private:
   struct Storing {

@@ -30,10 +30,15 @@ inline const std::string kRestoredSites = kState + "restored-sites/";
 inline std::string taken_over(const std::string& site, GuestId succession) {
   return fmt::format("{}{}/{}", kRestoredSites, site, succession);
 }
+// Another guest has had that one's name in this site.
+inline std::string superseded(const std::string& site, GuestId succession) {
+  return taken_over(site, succession) + "/superseded";
+}
 inline const std::string kFinalBackups = kState + "final-backups/";
 // Copies of each tenant's newest, which are LastingRecords. Then TENANT/STATE.
 inline const std::string kRecentBackups = kState + "recent-backups/";
 inline const std::string kRestores = kState + "restores/";
+inline const std::string kSetAside = kState + "set-aside/";
 inline const std::string kModules = kState + "modules/";
 inline const std::string kKept = kState + "kept/";  // Each host writes its own.
 // Each controller and archiver writes its own of these two: see LineageMemory.

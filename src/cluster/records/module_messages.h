@@ -36,9 +36,10 @@ struct ModuleRequest {
 
 struct ModuleReport {
   enum class State : uint8_t {
-    kWanted,  // The leader answers with FetchFrom.
-    kStored,  // The answer to Store: the host has a durable copy with the right hash.
-    kUnused,  // No replica on the host needs its copy. It keeps that until it is told to Drop it.
+    kWanted,   // The leader answers with FetchFrom.
+    kStored,   // The answer to Store: the host has a durable copy with the right hash.
+    kUnused,   // No replica on the host needs its copy. It keeps that until it is told to Drop it.
+    kStarved,  // From format 5 on: its archiver has long given none of that origin's cold pages.
   };
 
   std::string module;

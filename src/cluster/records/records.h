@@ -193,8 +193,9 @@ struct TenantRecord {
 // See controller/state/recorded_stops.h.
 struct StoppedRecord {
   uint64_t forced_recoveries = 0;
+  bool was_starting = false;  // It had taken no input when the stop began.
 
-  TERCET_FIELDS(forced_recoveries)
+  TERCET_FIELDS(forced_recoveries, was_starting)
 };
 
 struct BookRecord {

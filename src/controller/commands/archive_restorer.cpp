@@ -4,6 +4,7 @@
 #include "common/base/format_rules.h"
 #include "common/base/probe.h"
 #include "common/model/doubt_of_keys.h"
+#include "common/spec/replica_memory.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -12,6 +13,7 @@ namespace {
 constexpr Duration kLostSourcePatience = 3s;
 // The waits between attempts double from a second. After so many the caller is told.
 constexpr unsigned kFailuresBorne = 5;
+constexpr unsigned kFailuresToGoBack = 4;
 
 ArchiveRestore order_in(const std::string& name, const cluster::RestoreRecord& record) {
   return {name, record.succession, /*replace=*/true, record.force, record.until, record.by};
@@ -133,7 +135,21 @@ bool ArchiveRestorer::has_restarted(const Job& job, const ArchiverAddress& sourc
   return parts_.mirror.get(cluster::keys::kArchivers + source.id).modified > job.record->begun_at;
 }
 
+void ArchiveRestorer::discard_needless_originals() {
+  std::vector<std::string> needless;
+  for (const auto& [name, original] : parts_.state.all_set_aside()) {
+    const Guest* listed = parts_.state.find(name);
+    const bool is_needed =
+        listed ? succession_of(listed->record.spec) == succession_of(original.spec) &&
+                     !has_taken_its_origin(*listed)
+               : parts_.state.quarantined().contains(name);
+    if (!is_needed) needless.push_back(name);
+  }
+  for (const std::string& name : needless) parts_.state.discard_set_aside(name);
+}
+
 void ArchiveRestorer::tick() {
+  discard_needless_originals();
   for (auto next = jobs_.begin(); next != jobs_.end();) {
     if (Job& job = next++->second; !job.attempt) carry_on(job);
   }
@@ -153,6 +169,15 @@ void ArchiveRestorer::carry_on(Job& job) {
     const bool may_get_it =
         source && parts_.archivers.answers(*source) && !has_restarted(job, *source);
     if (!successor->report || !source || may_get_it) job.next_attempt = now + kLostSourcePatience;
+    if (may_get_it && parts_.courier.is_starved(*successor)) {
+      const size_t sources = successor->assignment().archivers.size();
+      const bool was_the_last =
+          !job.failed_sources.insert(source->id).second || job.failed_sources.size() >= sources;
+      if (was_the_last && find_undoable(job))
+        return undo(job, "its hosts get no pages from any archiver");
+      if (was_the_last) job.failed_sources.clear();
+      if (sources > 1) job.next_attempt = now;
+    }
   } else if ((listed ? listed->id() : GuestId{}) != job.record->original) {
     return end(job, was_stopped_meanwhile(job.order.name));
   }
@@ -192,14 +217,14 @@ void ArchiveRestorer::begin(Job& job) {
   job.lifetime.renew();
   job.begun_at = parts_.mirror.revision();
   job.original.reset();
-  std::string shunned;
   if (const Guest* listed = parts_.state.find(job.order.name)) {
     job.original = listed->id();
     job.order.succession = succession_of(listed->record.spec);
     const auto& source = listed->record.spec.archive.value.origin_source;
-    if (source && !has_taken_its_origin(*listed)) shunned = source->id;
+    if (source && !has_taken_its_origin(*listed)) job.failed_sources.insert(source->id);
   }
-  job.attempt = std::make_unique<SuccessionReplay>(context_, parts_.archivers, job.order, shunned);
+  job.attempt = std::make_unique<SuccessionReplay>(context_, parts_.archivers, parts_.stops,
+                                                   job.order, job.failed_sources);
   const auto choose = [this, &job](std::optional<GuestId> lost) {
     job.attempt->choose(lost, then(job, &ArchiveRestorer::hold_original));
   };
@@ -235,6 +260,11 @@ Deployment ArchiveRestorer::deployment_of(Job& job) const {
       .spec = attempt.successor(has_moved), .by = job.order.by, .replaces = job.original};
   deployment.doubt_left = doubt_left(deployment.spec, 0ns);
   deployment.lot = job.lot;
+  const Guest* original = job.original ? parts_.state.find(*job.original) : nullptr;
+  deployment.may_be_undone =
+      original && most_cold_pages_of(original->record.spec) > 0 &&
+      archive::knows_all_messages(parts_.state.format()) && !job.order.force &&
+      original->record.spec.archive.value.generation == attempt.last_started();
   deployment.on_undelivered = job.lifetime.guard([&job] { job.is_undelivered = true; });
   return deployment;
 }
@@ -264,6 +294,11 @@ void ArchiveRestorer::commit(Job& job) {
 void ArchiveRestorer::seal(Job& job) { job.attempt->seal(then(job, &ArchiveRestorer::deploy)); }
 
 void ArchiveRestorer::deploy(Job& job) {
+  // Another site has gone on from it meanwhile.
+  const auto aside = parts_.state.all_set_aside().find(job.order.name);
+  if (aside != parts_.state.all_set_aside().end() &&
+      aside->second.spec.archive.value.generation < job.attempt->last_started())
+    parts_.state.discard_set_aside(job.order.name);
   parts_.deployer.start(
       deployment_of(job),
       [go_on = when_delivered(job, &ArchiveRestorer::await_successor, &ArchiveRestorer::deploy)](
@@ -305,6 +340,10 @@ void ArchiveRestorer::fail(Job& job, const Refusal& why) {
   if (!job.record) return end(job, tl::unexpected(why));
   const std::string name = job.order.name;
   context_.log(fmt::format("{}: its restore has failed for now: {}", name, why.message));
+  if (const Guest* listed = find_undoable(job);
+      listed && job.is_committed &&
+      (find_successor(job) || job.attempt->is_lost_by(listed->assignment().archivers)))
+    return undo(job, why.message);
   const Guest* original = job.original ? parts_.state.find(*job.original) : nullptr;
   if (original && original != find_successor(job) &&
       job.attempt->is_lost_by(original->assignment().archivers)) {
@@ -313,12 +352,23 @@ void ArchiveRestorer::fail(Job& job, const Refusal& why) {
                       "most archivers have lost {} meanwhile, so the original serves on", name));
   }
   const bool was_committed = std::exchange(job.is_committed, true);
-  const bool is_caller_told = !was_committed || job.failures == kFailuresBorne;
+  // A single archiver may have had that time, while most have the end.
+  const bool gives_up_its_time =
+      was_committed && job.original && job.record->until && job.failures >= kFailuresToGoBack;
+  const bool is_caller_told = !was_committed || gives_up_its_time || job.failures == kFailuresBorne;
   // With no guest listed there is none to stop, so nothing else would end it.
   if (was_committed && is_caller_told && !job.original) return end(job, tl::unexpected(why));
 
   job.lifetime.renew();
   job.attempt.reset();
+  if (gives_up_its_time) {
+    TERCET_PROBE("controller: gave up going back in time");
+    context_.log(
+        fmt::format("{}: it cannot go back in time, so it is to go on where it was", name));
+    job.record->until.reset();
+    job.failures = 0;
+    parts_.chain.append({{cluster::keys::kRestores + name, print_record(*job.record)}});
+  }
   job.order = order_in(name, *job.record);
   job.next_attempt = context_.loop.now() + 1s * (1 << job.failures);
   job.failures = std::min(job.failures + 1, kFailuresBorne);
@@ -329,12 +379,42 @@ void ArchiveRestorer::fail(Job& job, const Refusal& why) {
     if (successor) answer_when_serving(job, successor->id());
     return;
   }
+  if (gives_up_its_time) {
+    return std::exchange(job.done, nullptr)(
+        refuse(Refusal::Kind::kUnavailable,
+               "{}. So {} is being restored at its latest state instead: see `tercet status`",
+               why.message, name));
+  }
   std::exchange(job.done, nullptr)(
       was_committed ? refuse(Refusal::Kind::kUnavailable,
                              "{}. The restore has begun, so {} does not serve meanwhile. It is "
                              "tried again until it succeeds, or the guest is stopped",
                              why.message, name)
                     : tl::unexpected(why));
+}
+
+// The guest that has the name, if it has done nothing and the original is still there.
+const Guest* ArchiveRestorer::find_undoable(const Job& job) const {
+  const Guest* listed = parts_.state.find(job.order.name);
+  return listed && listed->assignment().fresh &&
+                 parts_.state.all_set_aside().contains(job.order.name)
+             ? listed
+             : nullptr;
+}
+
+void ArchiveRestorer::undo(Job& job, const std::string& why) {
+  const auto refusal = refuse(Refusal::Kind::kUndone,
+                              "the successor of {} could not start, so the original serves on: {}",
+                              job.order.name, why);
+  context_.log(refusal.value().message);
+  const Guest& successor = *find_undoable(job);
+  const Done<GuestStatus> done = std::exchange(job.done, nullptr);
+  parts_.stopper.swap_back(successor, job.order.by);
+  end(job, refusal);
+  if (!done) return;
+  parts_.chain.when_committed([done, refusal](const Outcome<>& committed) {
+    done(committed ? refusal : tl::unexpected(committed.error()));
+  });
 }
 
 void ArchiveRestorer::end(Job& job, const Outcome<GuestStatus>& outcome) {

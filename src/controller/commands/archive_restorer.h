@@ -10,14 +10,17 @@
 //   commit   5. Write a RestoreRecord.
 //            6. Seal.
 //            7. Once two of its hosts have the state on disk, delete the original and list the
-//               successor, in one transaction.
-//            8. Delete the record, once the successor has started. It fetches any cold pages first.
+//               successor, in one transaction. Cold pages are fetched only after that, so an
+//               original that has any is set aside, if its hosts' disks have room for both.
+//            8. Delete the record, and that original, once the successor has started.
 //
 // A failure before step 5 changes nothing, and the original serves on. After it the restore is
 // tried again from step 1, by whichever controller leads, and the original stays held. So it is if
 // the successor's hosts lose the archiver that has its state. A later generation fences an earlier
 // one and goes on from all that it did, so any step may be repeated. The original serves on
-// only if most archivers have lost the succession, and with it the seal.
+// if most archivers have lost the succession, and with it the seal. One that was set aside serves
+// on if a second attempt fails, in the generation that was sealed for its successor. An order to go
+// back in time that keeps failing becomes one for a continuation.
 
 #pragma once
 
@@ -33,7 +36,7 @@ class ArchiveRestorer {
   struct Parts {
     const cluster::Mirror& mirror;
     CommitChain& chain;
-    const ClusterState& state;
+    ClusterState& state;
     const ArchiverSets& archivers;
     const KeptSpecs& kept;
     Stopper& stopper;
@@ -41,6 +44,8 @@ class ArchiveRestorer {
     ServingWaiters& waiters;
     const FinalBackups& backups;
     SiteRestorer& sites;
+    const RecordedStops& stops;
+    const ModuleCourier& courier;
   };
 
   // Takes up the restores that earlier leaders have recorded.
@@ -67,6 +72,7 @@ class ArchiveRestorer {
     uint64_t lot = 0;              // Likewise. See Deployment.
     bool is_undelivered = false;   // Its last deployment was refused for that.
     RealTime next_attempt;
+    std::set<std::string> failed_sources;       // Of successors that did not start.
     std::optional<RestoredFrom> restored_from;  // Once the successor is listed.
     Lifetime lifetime;                          // Of the attempt.
   };
@@ -77,6 +83,7 @@ class ArchiveRestorer {
   void hold_for_damaged_record(const std::string& name);
   Deployment deployment_of(Job& job) const;
   bool has_restarted(const Job& job, const ArchiverAddress& source) const;
+  void discard_needless_originals();
   void carry_on(Job& job);
   // Takes that step after a success.
   Done<> then(Job& job, Step step);
@@ -93,6 +100,8 @@ class ArchiveRestorer {
   void answer_when_serving(Job& job, GuestId successor);
   static bool is_overtaken(const Job& job);
   void fail(Job& job, const Refusal& why);
+  const Guest* find_undoable(const Job& job) const;
+  void undo(Job& job, const std::string& why);
   void end(Job& job, const Outcome<GuestStatus>& outcome);
 
   const cluster::Context& context_;

@@ -102,6 +102,17 @@ std::optional<std::vector<placement::Place>> seats_to_go_back_to(
   return yields(seats) && !yields(drawn) ? std::nullopt : std::optional(seats);
 }
 
+// Requires: `fleet` counts neither guest.
+bool has_disk_for_both(const placement::Fleet& fleet, const Guest& replaced, const GuestSpec& spec,
+                       const Assignment& assignment) {
+  placement::Demand both = start_of(spec).demand;
+  both.disk_mib += start_of(replaced.record.spec).demand.disk_mib;
+  return std::ranges::all_of(assignment.seat_hosts(), [&](const HostId& host) {
+    return std::ranges::count(replaced.assignment().members(), host, &Member::host) == 0 ||
+           fleet.host(*fleet.find(host)).has_disk(both);
+  });
+}
+
 }  // namespace
 
 Deployer::Deployer(const cluster::Context& context, const FailureDetector& detector,
@@ -176,7 +187,8 @@ Outcome<> Deployer::check(Deployment& deployment) const {
   }
   if (pending_.contains(spec.name)) return name_is_taken(spec.name);
   TERCET_TRY(check_tenancy(deployment));
-  TERCET_TRY(tenancy_.archivers.check_room(spec, deployment.wasm.size()));
+  // The archivers may have a restored guest's module, whose hash is not yet known.
+  if (!deployment.origin) TERCET_TRY(tenancy_.archivers.check_room(spec, deployment.wasm.size()));
   if (!spec.host_name.empty() && is_taken(spec.host_name, find_replaced(deployment))) {
     return clash_of_names(
         fmt::format("a guest or a gateway has the host name {}: choose another", spec.host_name));
@@ -253,6 +265,12 @@ void Deployer::begin(Deployment deployment, Done<GuestId> done, bool is_rehearsa
   }
   const auto store_module = [this, name, wasm, &pending] {
     store(pending, wasm, pending.deployment.spec.module, [this, name, &pending] {
+      const GuestSpec& spec = pending.deployment.spec;
+      if (!spec.origin.empty()) {
+        const Outcome<> room =
+            tenancy_.archivers.check_room(spec, pending.module_size, spec.module);
+        if (!room) return finish(name, tl::unexpected(room.error()));
+      }
       pending.deadline = context_.loop.now() + timings::kRoomLimit;
       place(name);
     });
@@ -560,7 +578,11 @@ void Deployer::seat(const std::string& name) {
 GuestId Deployer::list(const Deployment& deployment, GuestSpec spec, Assignment assignment) {
   const std::string& name = deployment.spec.name;
   chain_.together([&] {
-    if (const Guest* replaced = state_.find(name)) tenancy_.stopper.remove(*replaced);
+    if (const Guest* replaced = state_.find(name)) {
+      deployment.may_be_undone&& has_disk_for_both(state_.fleet(), *replaced, spec, assignment)
+          ? tenancy_.stopper.set_aside(*replaced)
+          : tenancy_.stopper.remove(*replaced);
+    }
     if (deployment.replaces) actions_.note(deployment.by, {"stop", name, spec.tenant});
     const Guest& guest = state_.add(std::move(spec), std::move(assignment), deployment.gateway,
                                     !deployment.on.empty());

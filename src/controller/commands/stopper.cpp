@@ -64,6 +64,7 @@ void Stopper::begin(const Guest& guest, Order order) {
     catching_up_.extract(guest.id()).mapped().done(is_being_stopped(guest.name()));
   if (guest.is_being_stopped || catching_up_.contains(guest.id()))
     return order.done(is_being_stopped(guest.name()));
+  order.was_starting = guest.assignment().fresh || (guest.report && guest.report->is_restoring);
   // No gateway takes an input before etcd says that the guest has started.
   if (guest.assignment().fresh && !order.only_holds) return finish(guest, std::move(order));
   order.awaits_archive = !is_forced && ArchiveWait::is_needed(guest, parts_.archivers);
@@ -145,11 +146,35 @@ void Stopper::fence(const Guest& guest, Order order) {
 }
 
 void Stopper::remove(const Guest& guest, const std::string& final_state) {
+  if (!guest.assignment().fresh) parts_.state.discard_set_aside(guest.name());
   parts_.backups.on_stop(guest, final_state);
   held_.erase(guest.id());
   parts_.shares.give_back(guest);
   parts_.names.hold(guest.name(), guest.tenant());
   parts_.state.remove(guest.id());
+}
+
+void Stopper::set_aside(const Guest& guest) {
+  parts_.state.discard_set_aside(guest.name());
+  held_.erase(guest.id());
+  parts_.shares.give_back(guest);
+  parts_.state.set_aside(guest.id());
+}
+
+void Stopper::swap_back(const Guest& successor, const Actor& by) {
+  TERCET_PROBE("controller: brought a replaced guest back");
+  const cluster::GuestRecord removed = successor.record;
+  GuestId id;
+  parts_.chain.together([&] {
+    remove(successor);
+    const Guest& original = parts_.state.bring_back(removed);
+    id = original.id();
+    parts_.state.keep_fenced(id);
+    parts_.shares.take(original);
+    parts_.names.release(original.name());
+    parts_.actions.note(by, {"restore", original.name(), original.tenant(), "undone"});
+  });
+  hand_back(id);
 }
 
 // Those that are fenced are checked before the deletion.
@@ -274,6 +299,8 @@ void Stopper::finish(const Guest& guest, Order order) {
   std::string name = action.subject;
   Done<> done = after_telling_archivers(guest, std::move(order.done));
   parts_.chain.together([&] {
+    parts_.state.discard_set_aside(name);
+    if (order.was_starting) parts_.stops.note_was_starting(guest.tenant(), guest.id());
     remove(guest, order.terms.final_state);
     parts_.actions.note(order.by, std::move(action));
   });

@@ -26,6 +26,7 @@
 #include "controller/state/action_log.h"
 #include "controller/state/final_backups.h"
 #include "controller/state/held_names.h"
+#include "controller/state/recorded_stops.h"
 #include "controller/state/slip_shares.h"
 
 namespace tercet::controller {
@@ -43,6 +44,7 @@ class Stopper {
     const ArchiverSets& archivers;
     FinalBackups& backups;
     const Health& health;
+    RecordedStops& stops;
   };
 
   Stopper(const cluster::Context& context, const Parts& parts) : context_(context), parts_(parts) {}
@@ -58,6 +60,10 @@ class Stopper {
   void release(GuestId id);
   // With no fence, so only for a guest that is held or can confirm nothing.
   void remove(const Guest& guest, const std::string& final_state = {});
+  // In place of remove(): see ClusterState::set_aside().
+  void set_aside(const Guest& guest);
+  // Removes a fresh guest, and has the one that was set aside for it serve again.
+  void swap_back(const Guest& successor, const Actor& by);
   void tick();
   // Gives each guest its gateway back, unless it is held.
   void withdraw_all(const Refusal& why);
@@ -71,6 +77,7 @@ class Stopper {
     StopTerms terms;
     bool only_holds = false;
     bool awaits_archive = false;
+    bool was_starting = false;
     bool was_caught_up = false;  // The archive, just before the fence.
     bool had_log = false;        // See ArchiveWait.
     unsigned fences = 0;

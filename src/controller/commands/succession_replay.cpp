@@ -83,6 +83,25 @@ Outcome<> SuccessionReplay::check_knows_every_namesake(const Successions& answer
   return {};
 }
 
+// Its gateway may have begun to serve just before the stop, but then most of its set would have it.
+bool SuccessionReplay::never_served(const archive::SuccessionSummary& summary,
+                                    const ArchiverAddress& holder,
+                                    const Successions& answers) const {
+  if (summary.generation > 0 || !stops_.was_starting(summary.tenant, summary.succession))
+    return false;
+  const auto is_replayable = [&](const archive::SuccessionSummary& each) {
+    return each.succession == summary.succession && each.replayable && !each.is_copy;
+  };
+  return std::ranges::any_of(archivers_.sets(), [&](const auto& set) {
+    const std::vector<ArchiverAddress>& members = set.second.members;
+    const size_t lacking = std::ranges::count_if(answers, [&](const auto& answer) {
+      return std::ranges::count(members, answer.first) > 0 &&
+             std::ranges::none_of(answer.second, is_replayable);
+    });
+    return std::ranges::count(members, holder) > 0 && lacking >= archive_quorum(set.second.size);
+  });
+}
+
 // Of several guests that have had the name, it is the one that had it last.
 Outcome<> SuccessionReplay::choose_succession(const Successions& answers) {
   const archive::SuccessionSummary* newest = nullptr;
@@ -98,6 +117,7 @@ Outcome<> SuccessionReplay::choose_succession(const Successions& answers) {
            std::tie(each.born, each.replayable) <= std::tie(newest->born, newest->replayable))) {
         continue;
       }
+      if (!order_.succession && never_served(each, archiver, answers)) continue;
       newest = &each;
       holder = archiver;
     }
@@ -184,6 +204,7 @@ void SuccessionReplay::choose_replayers(const Summaries& summaries, const Done<>
   Witnesses witnesses, mere_copies;
   for (const auto& [archiver, summary] : summaries) {
     if (!summary || !summary->replayable) continue;
+    last_started_ = std::max(last_started_, summary->replayable->generation);
     const bool vouches = !summary->is_copy && std::ranges::count(strangers_, archiver) == 0;
     (vouches ? witnesses : mere_copies).emplace_back(archiver, *summary->replayable);
   }
@@ -193,7 +214,7 @@ void SuccessionReplay::choose_replayers(const Summaries& summaries, const Done<>
   if (const Outcome<> enough = check_witnesses(witnesses.size()); !enough) return done(enough);
   // Among equals, each guest prefers another, so that a whole site's replays are spread.
   std::ranges::sort(witnesses, std::greater(), [&](const auto& witness) {
-    return std::tuple(witness.second, witness.first.id != shunned_,
+    return std::tuple(witness.second, !shunned_.contains(witness.first.id),
                       checksum(encode(witness.first.id, succession())));
   });
   question_.at_least = witnesses.at(sure_copies_among(witnesses.size(), set_size_) - 1).second;

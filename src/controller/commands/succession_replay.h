@@ -5,17 +5,19 @@
 #pragma once
 
 #include "controller/state/archiver_sets.h"
+#include "controller/state/recorded_stops.h"
 
 namespace tercet::controller {
 
 // Its steps come in this order, one at a time. Destroying it ends one, also from its callback.
 class SuccessionReplay {
  public:
-  // The archiver `shunned` replays only if no other with as long a log can.
+  // An archiver that is `shunned` replays only if no other with as long a log can.
   SuccessionReplay(const cluster::Context& context, const ArchiverSets& archivers,
-                   ArchiveRestore order, std::string shunned)
+                   const RecordedStops& stops, ArchiveRestore order, std::set<std::string> shunned)
       : context_(context),
         archivers_(archivers),
+        stops_(stops),
         order_(std::move(order)),
         shunned_(std::move(shunned)) {}
 
@@ -51,6 +53,8 @@ class SuccessionReplay {
 
   Outcome<> check_knows_every_namesake(const Successions& answers,
                                        std::optional<GuestId> lost) const;
+  bool never_served(const archive::SuccessionSummary& summary, const ArchiverAddress& holder,
+                    const Successions& answers) const;
   Outcome<> choose_succession(const Successions& answers);
   void go_by_roster(Done<> done);
   void note_generations(const archive::SuccessionSummary& summary);
@@ -61,8 +65,9 @@ class SuccessionReplay {
 
   const cluster::Context& context_;
   const ArchiverSets& archivers_;
+  const RecordedStops& stops_;
   const ArchiveRestore order_;
-  const std::string shunned_;
+  const std::set<std::string> shunned_;
   std::string set_;
   size_t set_size_ = 0;
   std::vector<ArchiverAddress> members_;    // Of the set. Those that are silent are left out.

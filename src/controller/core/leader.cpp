@@ -40,7 +40,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       damaged_(mirror),
       shares_(context, mirror, chain_, state_, quotas_),
       stopper_(context, {detector, chain_, state_, gateways_, names_, shares_, actions_, archivers_,
-                         backups_, health_}),
+                         backups_, health_, stops_}),
       env_keys_(context, {detector, state_, modules_.courier()}),
       deadlines_(context, mirror, chain_, state_),
       kept_specs_(context, mirror, detector, state_, modules_),

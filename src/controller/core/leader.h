@@ -123,9 +123,10 @@ class Leader {
   Upgrader upgrader_;
   CommandHandler commands_;
   SiteRestorer site_restorer_{context_, {mirror_, chain_, state_, archivers_, lasting_}};
-  ArchiveRestorer archive_restorer_{context_,
-                                    {mirror_, chain_, state_, archivers_, kept_specs_, stopper_,
-                                     deployer_, waiters_, backups_, site_restorer_}};
+  ArchiveRestorer archive_restorer_{
+      context_,
+      {mirror_, chain_, state_, archivers_, kept_specs_, stopper_, deployer_, waiters_, backups_,
+       site_restorer_, stops_, modules_.courier()}};
 };
 
 }  // namespace tercet::controller

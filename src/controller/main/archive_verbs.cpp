@@ -48,7 +48,8 @@ void serve_archive_verbs(ManagementApi& api, GuestVerbs& guests) {
       done(lost.map([](const std::vector<ArchivedGuest>& all) {
         std::vector<api::ArchivedGuestView> views;
         views.reserve(all.size());
-        for (const auto& [name, succession] : all) views.push_back({name, succession.value});
+        for (const ArchivedGuest& each : all)
+          views.push_back({each.name, each.succession.value, each.was_superseded});
         return views;
       }));
     });

@@ -98,9 +98,21 @@ bool ModuleCourier::is_awaited(const std::string& hash) const {
   });
 }
 
+bool ModuleCourier::is_starved(const Guest& guest) const {
+  std::vector<HostId> seats = guest.assignment().seat_hosts();
+  std::erase_if(seats, [&](const HostId& seat) { return guest.votes_on(seat); });
+  return guest.assignment().fresh && !seats.empty() &&
+         std::ranges::all_of(seats, [&](const HostId& seat) {
+           // An earlier report was of its predecessor, which may have had the same origin.
+           const auto found = starved_at_.find({guest.id(), seat});
+           return found != starved_at_.end() && found->second > guest.epoch_since + 1s;
+         });
+}
+
 void ModuleCourier::sweep() {
   const RealTime now = context_.loop.now();
   next_sweep_ = now + kTransitSweepGap;
+  std::erase_if(starved_at_, [&](const auto& each) { return now - each.second > kHolderMemory; });
   for (auto next = transits_.begin(); next != transits_.end();) {
     const auto at = next++;
     auto& [hash, transit] = *at;
@@ -228,6 +240,9 @@ void ModuleCourier::on_report(const HostId& from, const ModuleReport& report) {
       return on_stored(from, report.module);
     case ModuleReport::State::kUnused:
       return on_unused(from, report.module);
+    case ModuleReport::State::kStarved:
+      for (const Guest* guest : users_on(from, report.module))
+        starved_at_[{guest->id(), from}] = context_.loop.now();
   }
 }
 

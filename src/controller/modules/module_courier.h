@@ -57,6 +57,8 @@ class ModuleCourier {
   void deliver(Order order, const Lifetime& asker, Done<> done);
   // Some guest may need it on a host that has yet to fetch it.
   bool is_awaited(const std::string& hash) const;
+  // Each seat of a fresh guest that has yet to start gets no cold pages from its archiver.
+  bool is_starved(const Guest& guest) const;
   // Some hosts that probably have a copy, the best for `asker` first.
   std::vector<HostId> find_holders(const std::string& hash, const HostId& asker = {}) const;
 
@@ -109,6 +111,7 @@ class ModuleCourier {
   const IsInEtcd is_in_etcd_;
   std::map<std::string, Transit> transits_;
   std::list<Delivery> deliveries_;
+  std::map<std::pair<GuestId, HostId>, RealTime> starved_at_;
   cluster::ModuleServer server_;
   RealTime next_sweep_;
 };

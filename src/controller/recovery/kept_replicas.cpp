@@ -153,10 +153,11 @@ void KeptReplicas::review(const Guest& guest, const ByHost& kept) {
 }
 
 std::vector<KeptReplica> KeptReplicas::on(const HostId& host) const {
-  return context_.read<KeptRecord>(mirror_.get(keys::kKept + host.value))
-      .if_sound()
-      .value_or(KeptRecord{})
-      .replicas;
+  KeptRecord kept = context_.read<KeptRecord>(mirror_.get(keys::kKept + host.value))
+                        .if_sound()
+                        .value_or(KeptRecord{});
+  std::erase_if(kept.replicas, [&](const auto& each) { return state_.is_set_aside(each.guest); });
+  return kept.replicas;
 }
 
 bool KeptReplicas::has_unlisted_guest() const {

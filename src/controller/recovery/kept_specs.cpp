@@ -122,7 +122,7 @@ void KeptSpecs::weigh() {
     ReplicaConfig config = newest_config(testimony.holdings);
     const Guest* guest = state_.find(id);
     if (!guest) {
-      unlisted_[id] = config.spec;
+      if (!state_.is_set_aside(id)) unlisted_[id] = config.spec;
       continue;
     }
     catch_up(*guest, std::move(config));

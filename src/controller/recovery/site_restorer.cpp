@@ -9,6 +9,23 @@ namespace {
 
 constexpr Duration kPatienceForLostGuests = 10min;
 
+using RecordKeys = std::set<std::pair<std::string, std::string>>;  // Each after its site's id.
+
+RecordKeys keys_of(const std::vector<archive::SiteRecords>& sites) {
+  RecordKeys all;
+  for (const archive::SiteRecords& site : sites) {
+    for (const auto& [key, value] : site.records) all.emplace(site.site, key);
+  }
+  return all;
+}
+
+// A cluster that was given up before any use has records too, which it got from the archivers.
+bool was_in_use(const archive::SiteRecords& site) {
+  return !site.guests.empty() || std::ranges::any_of(site.records, [](const auto& record) {
+    return record.key.starts_with(cluster::keys::kTenants);
+  });
+}
+
 // One copy of each, newest site first. An archiver that was down has an older copy.
 std::vector<archive::SiteRecords> newest_copies(
     const archive::ArchiverPoll::Answers<archive::AskFormerSites>& answers) {
@@ -24,10 +41,8 @@ std::vector<archive::SiteRecords> newest_copies(
       }
     }
   }
-  std::set<std::string> marks;
-  for (const archive::SiteRecords& site : sites) {
-    for (const auto& [key, value] : site.records) marks.insert(key);
-  }
+  std::ranges::sort(sites, std::greater(), &archive::SiteRecords::written);
+  const RecordKeys marks = keys_of(sites);
   for (archive::SiteRecords& site : sites) {
     auto progress = archive::WatchProgress::of(site);
     for (const auto& [archiver, copies] : answers) {
@@ -36,10 +51,16 @@ std::vector<archive::SiteRecords> newest_copies(
     }
     std::move(progress).store_in(site);
     std::erase_if(site.guests, [&](const auto& guest) {
-      return marks.contains(cluster::keys::taken_over(site.site, guest.succession));
+      const auto took = [&](const auto& taker, const auto& giver) {
+        return marks.contains(
+            {taker.site, cluster::keys::taken_over(giver.site, guest.succession)});
+      };
+      // If an etcd was put back after a rebuild, each site has taken the guest from the other.
+      return std::ranges::any_of(sites, [&](const archive::SiteRecords& other) {
+        return took(other, site) && (&other < &site || !took(site, other));
+      });
     });
   }
-  std::ranges::sort(sites, std::greater(), &archive::SiteRecords::written);
   return sites;
 }
 
@@ -90,6 +111,11 @@ void SiteRestorer::expect_guests_of(const std::vector<archive::SiteRecords>& sit
     for (const auto& guest : site.guests)
       expected_[cluster::keys::taken_over(site.site, guest.succession)] = guest;
   }
+  for (const ArchivedGuest& lost : missing_from(sites)) {
+    if (lost.was_superseded)
+      std::erase_if(expected_,
+                    [&](const auto& each) { return each.second.succession == lost.succession; });
+  }
   if (expected_.empty()) return;
   if (!expected_until_) parts_.chain.append({{cluster::keys::kRestoringSite, "{}"}});
   expected_until_ = context_.loop.now() + kPatienceForLostGuests;
@@ -131,9 +157,10 @@ Outcome<std::vector<ArchivedGuest>> SiteRestorer::restore(const Answers& answers
                   "no archiver that answered has served another cluster: start the lost cluster's "
                   "archivers, on their --data-dir, with this cluster's --etcd");
   }
-  const auto newest = std::ranges::find_if(
-      sites, [](const auto& site) { return !site.records.empty() || !site.guests.empty(); });
-  if (newest != sites.end()) put_back_records(*newest);
+  for (const archive::SiteRecords& site : sites) {
+    put_back_records(site);
+    if (was_in_use(site)) break;
+  }
   expect_guests_of(sites);
   return missing_from(sites);
 }
@@ -147,10 +174,14 @@ std::vector<ArchivedGuest> SiteRestorer::missing_from(
     const std::vector<archive::SiteRecords>& sites) const {
   std::vector<ArchivedGuest> guests;
   std::set<std::string> names;
+  const RecordKeys marks = keys_of(sites);
   for (const archive::SiteRecords& site : sites) {
     for (const auto& guest : site.guests) {
-      if (!is_back(guest) && names.insert(guest.name).second)
-        guests.push_back({guest.name, guest.succession});
+      if (is_back(guest) || !names.insert(guest.name).second) continue;
+      const bool was_superseded = std::ranges::any_of(sites, [&](const auto& later) {
+        return marks.contains({later.site, cluster::keys::superseded(site.site, guest.succession)});
+      });
+      guests.push_back({guest.name, guest.succession, was_superseded});
     }
   }
   return guests;

@@ -137,7 +137,8 @@ bool ArchiverSets::can_archive(const GuestSpec& new_guest) const {
 }
 
 // One small disk does not hold up a set, as one lost archiver does not.
-bool ArchiverSets::has_room(const Set& set, const GuestSpec& spec, uint64_t module_size) const {
+bool ArchiverSets::has_room(const Set& set, const GuestSpec& spec, uint64_t module_size,
+                            const std::string& hash) const {
   const bool is_restore =
       spec.archive.value.restored_as != RestoredAs::kNothing && !state_.find(spec.id);
   size_t roomy = 0, full = 0;
@@ -145,13 +146,15 @@ bool ArchiverSets::has_room(const Set& set, const GuestSpec& spec, uint64_t modu
     if (!answers(member)) continue;
     const archive::AskRoom::Answer& room = *watches_.at(member).answer();
     const auto use = std::ranges::find(room.uses, spec.tenant, &archive::AskRoom::Use::tenant);
-    ++((is_restore || use == room.uses.end() ? 0 : use->bytes) + module_size <= room.spare ? roomy
-                                                                                           : full);
+    const uint64_t used = is_restore || use == room.uses.end() ? 0 : use->bytes;
+    const bool has_it = std::ranges::count(room.blobs, checksum(hash)) > 0;
+    ++(has_it || used + module_size <= room.spare ? roomy : full);
   }
   return full == 0 || roomy >= archive_quorum(set.size);
 }
 
-Outcome<> ArchiverSets::check_room(const GuestSpec& spec, uint64_t module_size) const {
+Outcome<> ArchiverSets::check_room(const GuestSpec& spec, uint64_t module_size,
+                                   const std::string& hash) const {
   const std::map<std::string, Set> known = sets();
   const auto* best = set_for(known, spec, {});
   if (!best || module_size == 0) return {};
@@ -159,7 +162,7 @@ Outcome<> ArchiverSets::check_room(const GuestSpec& spec, uint64_t module_size) 
     // A new guest's id, which it has yet to get, chooses among sets of one kind.
     const bool may_get =
         spec.archive.value.set.empty() ? set.tenant == best->second.tenant : name == best->first;
-    if (!may_get || has_room(set, spec, module_size)) continue;
+    if (!may_get || has_room(set, spec, module_size, hash)) continue;
     return refuse(Refusal::Kind::kNoRoom,
                   "the archivers have no room for more of this tenant's modules and stopped "
                   "guests: wait until earlier ones expire, or give the archivers larger disks "

@@ -36,8 +36,10 @@ class ArchiverSets {
   // For a new module of that guest, which need not exist yet. A tenant's modules and stopped guests
   // may take as much of a disk as they leave spare. So no tenant gets over half of what others
   // leave.
-  // A restore is held to no share, or a planned move could end at its stop.
-  Outcome<> check_room(const GuestSpec& spec, uint64_t module_size) const;
+  // A restore is held to no share, or a planned move could end at its stop. Nor does a module
+  // take room if its `hash` is given, and the archivers have it.
+  Outcome<> check_room(const GuestSpec& spec, uint64_t module_size,
+                       const std::string& hash = {}) const;
   bool keep_rosters() const { return archive::knows_all_messages(state_.format()); }
   // Not kNone if its gateway feeds an archive, or if it is still to be given a set.
   Archiving archiving_of(const Guest& guest) const;
@@ -47,7 +49,8 @@ class ArchiverSets {
   void amend_new_guest(GuestSpec& spec, Assignment& assignment) const;
   // The guests whose sets have no member in etcd, as just after a rebuild.
   std::vector<const GuestSpec*> guests_of_absent_sets() const;
-  bool has_room(const Set& set, const GuestSpec& spec, uint64_t module_size) const;
+  bool has_room(const Set& set, const GuestSpec& spec, uint64_t module_size,
+                const std::string& hash) const;
   void assign_sets(const std::map<std::string, Set>& known);
   void raise_refused_epochs();
   // The set that the guest has or is to have. Null only if there is none for its tenant.

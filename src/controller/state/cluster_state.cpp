@@ -100,6 +100,7 @@ ClusterState::ClusterState(const Context& context, const Mirror& mirror, CommitC
       names.insert(item.key.substr(prefix.size()));
   }
   for (const std::string& name : names) load(mirror, name);
+  for (const Store::Item& item : mirror.under(keys::kSetAside)) load_set_aside(item);
   if (!is_format_damaged) return;
   for (const auto& [id, guest] : guests_) format_ = std::max(format_, guest.assignment().format);
   set_format(format_);
@@ -407,12 +408,17 @@ void ClusterState::fence(GuestId id) {
   advance(guest, guest.record, std::move(assignment));
 }
 
-void ClusterState::remove(GuestId id) {
-  const Guest guest = std::move(guests_.extract(id).mapped());
+GuestRecord ClusterState::unlist(GuestId id) {
+  Guest guest = std::move(guests_.extract(id).mapped());
   withdraw(guest);
   names_.erase(guest.name());
   index_modules(guest.record.spec, false);
-  write(&guest.record, nullptr);
+  return std::move(guest.record);
+}
+
+void ClusterState::remove(GuestId id) {
+  const GuestRecord record = unlist(id);
+  write(&record, nullptr);
 }
 
 bool ClusterState::take(const GuestReport& report, RealTime made_at) {

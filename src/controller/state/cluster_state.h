@@ -103,6 +103,16 @@ class ClusterState {
   }
   void lift_fence(GuestId id) { guests_.at(id).is_being_stopped = false; }
   void remove(GuestId id);
+  // Unlists a fenced guest, whose hosts keep their replicas until one of the next two is called.
+  // Requires: no other of its name is set aside.
+  void set_aside(GuestId id);
+  // Finishes its removal. It does nothing if no guest of that name is set aside.
+  void discard_set_aside(const std::string& name);
+  // Lists it again, still fenced, in the generation of its `successor`, which has been removed.
+  // Requires: that one was fresh, and so has done nothing that this one lacks.
+  const Guest& bring_back(const cluster::GuestRecord& successor);
+  const std::map<std::string, cluster::GuestRecord>& all_set_aside() const { return set_aside_; }
+  bool is_set_aside(GuestId id) const;
   // For a host on which the guest is not placed.
   void write_tombstone(const HostId& host, const Tombstone& tombstone);
   // False if the report is out of date.
@@ -141,6 +151,8 @@ class ClusterState {
   std::vector<GuestId> guests_on(const HostId& host) const { return fleet_.guests_on(host); }
 
  private:
+  void load_set_aside(const Store::Item& item);
+  cluster::GuestRecord unlist(GuestId id);
   void load_sound(cluster::GuestRecord record);
   void reserve_hosts(const QuarantinedGuest& guest, bool is_reserved);
   Guest& admit(cluster::GuestRecord record);
@@ -166,6 +178,7 @@ class ClusterState {
   std::set<GuestId> with_forgotten_seats_;
   std::set<GuestId> without_env_keys_;
   std::map<std::string, QuarantinedGuest> quarantined_;
+  std::map<std::string, cluster::GuestRecord> set_aside_;
   std::map<HostId, cluster::HostRecord> hosts_;
   std::set<HostId> draining_;
   std::set<HostId> rolled_;  // Their last drain was a roll's.

@@ -18,6 +18,17 @@ void RecordedStops::record(const cluster::GuestRecord& guest) {
                  [](const std::string&) { return true; });
 }
 
+void RecordedStops::note_was_starting(const Tenant& tenant, GuestId guest) {
+  const std::string key = cluster::keys::stop(tenant, guest);
+  auto stop = lasting_.read<cluster::StoppedRecord>(key);
+  stop.was_starting = true;
+  lasting_.write(key, stop);
+}
+
+bool RecordedStops::was_starting(const Tenant& tenant, GuestId guest) const {
+  return lasting_.read<cluster::StoppedRecord>(cluster::keys::stop(tenant, guest)).was_starting;
+}
+
 std::optional<uint64_t> RecordedStops::forced_recoveries_at_stop(const GuestSpec& spec) const {
   const std::string key = cluster::keys::stop(spec.tenant, spec.id);
   if (!lasting_.get(key).value) return std::nullopt;

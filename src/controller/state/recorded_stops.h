@@ -20,6 +20,10 @@ class RecordedStops {
     return forced_recoveries_at_stop(spec) >= lineage.forced_recoveries;
   }
 
+  // It belongs in the transaction that removes the guest.
+  void note_was_starting(const Tenant& tenant, GuestId guest);
+  bool was_starting(const Tenant& tenant, GuestId guest) const;
+
  private:
   void record(const cluster::GuestRecord& guest);
 

@@ -60,6 +60,8 @@ struct Deployment {
   bool waives_review = false;          // It counts only in a cluster whose format has no reviews.
   std::optional<Duration> doubt_left;  // Of its predecessor: see common/model/doubt_of_keys.h.
   std::optional<uint64_t> lot;         // So that it draws the seats that its rehearsal did.
+  // The replaced guest has all of this one's state, and is to be set aside if its disks have room.
+  bool may_be_undone = false;
   // Optional. Called before a refusal that another `origin_source` might avoid.
   std::function<void()> on_undelivered;
 };
@@ -81,6 +83,7 @@ struct ArchiveRestore {
 struct ArchivedGuest {
   std::string name;
   GuestId succession;
+  bool was_superseded = false;  // A site between its own and this one had another of its name.
 };
 
 struct UpgradeOrder {

@@ -21,6 +21,7 @@ constexpr size_t kKeptForAbsentArchiver = 4 << 20;
 // A busy archiver loses its links for some seconds. It would be busier still if each of its busy
 // guests then needed a snapshot. So it counts as following for this long.
 constexpr Duration kLostArchiverAwaited = 15s;
+constexpr Duration kFullArchiverRetry = 500ms;
 constexpr Duration kSupplyPeriod = 250ms;
 constexpr Duration kLongArchiveLag = 2s;
 // An archiver whose disk hangs keeps its link.
@@ -273,6 +274,11 @@ void ArchiveFeed::on_message(const ArchiverAddress& from, Epoch epoch,
     return on_stored(*follower, *stored);
   if (const auto* later = std::get_if<archive::LaterEpoch>(&message)) {
     later_epoch_ = std::max(later_epoch_, later->epoch);
+    return;
+  }
+  if (std::holds_alternative<archive::NoRoom>(message)) {
+    on_link_lost(from);
+    follower->reopen_at = loop_.now() + kFullArchiverRetry;
     return;
   }
   TERCET_PROBE("gateway: heard that its guest has a continuation");

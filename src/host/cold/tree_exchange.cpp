@@ -110,6 +110,7 @@ TreeFetch::TreeFetch(Loop& loop, std::unique_ptr<Link> link, Bytes hello, Order 
     : loop_(loop),
       link_(std::move(link)),
       pace_(std::move(order.pace)),
+      take_room_(std::move(order.take_room)),
       bytes_left_(order.most_bytes),
       done_(std::move(done)),
       copier_(std::make_shared<Copier>(std::move(order.base), std::move(order.targets))),
@@ -125,6 +126,7 @@ TreeFetch::TreeFetch(Loop& loop, std::unique_ptr<Link> link, Bytes hello, Order 
 void TreeFetch::on_answers(SharedBytes answers) {
   const size_t size = answers.size();
   if (asked_.empty() || size > std::min<uint64_t>(kLargestAnswers, bytes_left_)) return give_up();
+  if (take_room_ && !take_room_(size)) return give_up();
   TERCET_PROBE("cold pages: were given some");
   bytes_left_ -= size;
   if (pace_) paced_until_ = pace_(size);

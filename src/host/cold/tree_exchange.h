@@ -47,6 +47,7 @@ class TreeFetch {
     std::vector<cold::PageName> targets;
     uint64_t most_bytes = UINT64_MAX;
     TreePace pace;
+    std::function<bool(size_t bytes)> take_room;  // Optional. False ends the fetch.
   };
   // Called later, once. It may destroy the fetch. Whether the version has the targets is for the
   // caller to see. An error is of this node's own file.
@@ -73,6 +74,7 @@ class TreeFetch {
   Loop& loop_;
   std::unique_ptr<Link> link_;  // Until it is given up.
   const TreePace pace_;
+  const std::function<bool(size_t)> take_room_;
   uint64_t bytes_left_;
   Done done_;
   const std::shared_ptr<Copier> copier_;  // One job at a time uses it, off the loop.

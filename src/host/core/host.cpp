@@ -47,6 +47,7 @@ Host::Host(Loop& loop, Network& network, Disk& disk, Options options)
                .programs = programs_,
                .transfers = transfers_,
                .fetch_origin = std::bind_front(&Host::store_module, this),
+               .on_starved = options_.on_starved,
                .pages_at_once = options_.checkpoint_pages_at_once,
                .request_poll = [this](HostedReplica& hosted) { request_poll(hosted); },
                .write_notice = std::bind_front(&Inventory::write_notice, &inventory_),

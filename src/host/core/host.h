@@ -50,6 +50,8 @@ class Host {
     std::function<bool(const std::string& hash)> may_drop_module = [](const std::string&) {
       return true;
     };
+    // See HostContext.
+    std::function<void(const std::string& origin)> on_starved = [](const std::string&) {};
     // Takes over a link whose peer asks for modules.
     Network::OnAccept serve_modules = [](std::unique_ptr<Link>) {};
     // The disk failed. The host has closed its links and will do nothing more.

@@ -320,6 +320,7 @@ void HostedReplica::restore_replica() {
     TERCET_PROBE("host: started a replica from a backup");
     loading_module_ = spec_.origin;
     const auto start = [this](const SharedBytes& origin) {
+      origin_pages_came_at_ = context_.loop.now();
       replica::is_from_an_archiver(spec_) ? fetch_cold_pages_of(origin) : restore_from(origin);
     };
     context_.fetch_origin(spec_.origin, replica_lifetime_.guard(start),
@@ -333,6 +334,7 @@ void HostedReplica::fetch_cold_pages_of(const SharedBytes& origin) {
   const ArchiverAddress& archiver = spec_.archive.value.origin_source.value();
   const auto pace =
       [this, share = std::make_shared<TransferBudget::Share>(context_.transfers)](size_t bytes) {
+        origin_pages_came_at_ = context_.loop.now();
         downloaded_ += bytes;
         return share->spend(bytes);
       };
@@ -346,6 +348,9 @@ void HostedReplica::fetch_cold_pages_of(const SharedBytes& origin) {
         origin_pages_.reset();
         if (fetched) snapshots_->cold().fetched = *fetched;
         if (fetched && (*fetched)->root.hash == root) return restore_from(origin);
+        constexpr Duration kStarvedAfter = 5s;
+        if (context_.loop.now() - origin_pages_came_at_ >= kStarvedAfter)
+          context_.on_starved(spec_.origin);
         origin_retry_ = context_.loop.make_timer([this, origin] { fetch_cold_pages_of(origin); });
         origin_retry_->set(context_.loop.now() + 200ms);
       });

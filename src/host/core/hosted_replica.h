@@ -27,6 +27,8 @@ struct HostContext {
   Programs& programs;
   TransferBudget& transfers;
   Programs::Fetch fetch_origin;
+  // Its archiver has given none of that origin's cold pages for some seconds. It is repeated.
+  std::function<void(const std::string& origin)> on_starved;
   size_t pages_at_once;  // See Executor.
   // Asks for a call of that replica's poll() soon.
   std::function<void(HostedReplica&)> request_poll;
@@ -129,6 +131,7 @@ class HostedReplica final : private protocol::Follower::Effects {
   std::unique_ptr<Download> download_;
   std::unique_ptr<TreeFetch> origin_pages_;
   std::unique_ptr<Timer> origin_retry_;
+  RealTime origin_pages_came_at_;
   Download::Leniency leniency_;
   Download::Hints hints_;
   // Until it has a replica again, from its own snapshot or from another host's.

@@ -10,6 +10,7 @@
 //                      <-       StoredLog...  after each sync
 //   SnapshotSuppliers  ->                     while a StoredLog asks for a snapshot
 //                      <-       Fenced        the guest has a continuation
+//                      <-       NoRoom        the feed is closed: open it again later
 //
 // On that link a frame is any number of ForGuest messages, and an empty one is a ping or its
 // answer. Every other link carries one question and its answer. Until then, an empty message says
@@ -92,7 +93,12 @@ struct LaterEpoch {
   TERCET_FIELDS(epoch)
 };
 
-using ToGateway = std::variant<StoredLog, Fenced, LaterEpoch>;
+// From format 5 on. See archiver/core/tenant_room.h.
+struct NoRoom {
+  TERCET_FIELDS()
+};
+
+using ToGateway = std::variant<StoredLog, Fenced, LaterEpoch, NoRoom>;
 
 // How far a succession can be replayed. A later one has all that an earlier one has.
 struct ReplayPoint {
@@ -142,8 +148,9 @@ struct AskRoom {
     AskHealth::Answer health;
     uint64_t spare = 0;  // Free bytes, less a reserve for the logs of the guests that run.
     std::vector<Use> uses;
-    bool is_refilling = false;  // It may lack a stopped guest that another of its set has.
-    TERCET_FIELDS(health, spare, uses, is_refilling)
+    bool is_refilling = false;    // It may lack a stopped guest that another of its set has.
+    std::vector<uint64_t> blobs;  // The checksums of their hashes, unless any module would fit.
+    TERCET_FIELDS(health, spare, uses, is_refilling, blobs)
   };
   TERCET_FIELDS()
 };

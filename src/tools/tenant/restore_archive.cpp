@@ -45,8 +45,17 @@ Result<> restore_site(const std::function<Result<client::Cluster>()>& open_clust
                       bool json) {
   const Result<client::Cluster> first = open_cluster();
   TERCET_TRY(first);
-  const auto guests = first->call(api::verbs::kRestoreSite);
+  auto guests = first->call(api::verbs::kRestoreSite);
   TERCET_TRY(guests);
+  for (const api::ArchivedGuestView& guest : *guests) {
+    if (!guest.was_superseded) continue;
+    fmt::print(stderr,
+               "Warning: another guest has had the name {} since an earlier cluster lost it, so it "
+               "may lack calls. {}\n",
+               guest.name,
+               force ? "Check it before clients return." : "Only --force brings it back.");
+  }
+  if (!force) std::erase_if(*guests, std::mem_fn(&api::ArchivedGuestView::was_superseded));
   const Result<api::ClusterView> status = first->status();
   TERCET_TRY(status);
 

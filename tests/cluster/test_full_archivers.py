@@ -1,0 +1,56 @@
+"""An archiver that is nearly full goes on for the tenants that take little of it."""
+
+import os
+
+from harness import request, wait_until
+from ledgers import LARGE, LargeLedgerTest
+from sites import SiteTest
+
+
+class FullDisks(SiteTest, LargeLedgerTest):
+    def setUp(self):
+        self.start(hosts=7, gateways=1, archivers=1)
+        self.launch("a1", flags=["--close-every=1s"], preload="small_disk")
+
+    def free(self):
+        try:
+            return (60 << 20) - sum(file.stat().st_size for file in self.archive_of("a1").iterdir())
+        except FileNotFoundError:
+            return self.free()
+
+    def leave_free(self, mib):
+        (self.archive_of("a1") / "ballast").write_bytes(bytes(self.free() - (mib << 20)))
+
+    def has_refused(self):
+        self.assertGreater(self.free(), 0)
+        return "no room for more of ann's guests" in self.log_of("a1").read_text()
+
+    def test_a_planned_move_ends_if_only_the_reserve_is_free(self):
+        cluster, file = self.cluster, self.cluster.folder / "move"
+        cluster.deploy("till")
+        self.assertEqual(self.pay(), 1)
+        self.await_archived()
+        self.leave_free(1)
+        self.launch("a1", preload="small_disk")
+        cluster.run("stop", "till", "--yes", "--backup", file)
+        cluster.run("restore", "till", file, "--continue")
+        self.assertEqual(self.pay(), 2)
+
+    def test_a_tenants_log_leaves_room_for_others(self):
+        self.cluster.deploy("till", "payments", "--tenant=bob", "--archive=all")
+        url = self.cluster.deploy("sink", "payments", "--tenant=ann", "--retention-hours=1")
+        self.leave_free(30)
+        wait_until("ann is refused", lambda: request("POST", url + "/", os.urandom(256 << 10)) and self.has_refused())
+        self.assertEqual(self.pay(), 1)
+        (self.archive_of("a1") / "ballast").unlink()
+        self.cluster.run("stop", "sink", "--yes")  # That waits for the archive.
+
+    def test_so_does_its_ledger(self):
+        self.cluster.deploy("till", "payments", "--tenant=bob", "--archive=all")
+        self.open_ledger(*LARGE, "--tenant=ann")
+        file = self.back_up()
+        self.leave_free(3)
+        self.launch("a1", preload="small_disk")
+        self.cluster.run("restore", "copy", file, "--tenant=ann")
+        wait_until("ann is refused", self.has_refused)
+        self.assertEqual(self.pay(), 1)
