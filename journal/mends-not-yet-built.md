@@ -5,8 +5,6 @@ These are for open bugs of [the README](../README.md#known-issues). Each is only
 | bug | design |
 | --- | --- |
 | `archivers-outage-widens-a-sites-loss` | `ArchiveFeed::blocks_replies` holds for every archived guest, unless its tenant declines. Many tests assume service meanwhile. |
-| The only archiver's disk is lost as a large ledger's successor starts | Delay the original's tombstones until the restore's record is deleted. |
-| `continue-takes-one-file-twice`, after etcd's loss | Make final backups `LastingRecords`. Between clusters, only a mark in the file would do. |
 | A stale ledger serves until a witness is up | After all seats have restarted, hold the epoch until each archiver has published what it remembers. |
 | K3 | Build a seat from an archiver. |
 | `rewritten-ledger-stops-all-its-hosts`, on archivers and suppliers | Give archivers a `ColdBudget`. Restart a copy from the newest version when its supplier is full. |

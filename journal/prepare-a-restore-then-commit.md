@@ -15,4 +15,8 @@ The rehearsal is the deployment itself, ended one step early, so the two cannot 
 
 `Stopper::hold` replaces the callback that a stop made before its deletion.
 
-At first the hosts fetched the state after the swap, so the only archiver's disk was then the only copy. Keeping the original's replicas until the successor had started was weighed. It would cover large ledgers too, but takes disk that placement does not count, and needs a way to undo a recorded stop. So the state is delivered before the swap instead.
+At first the hosts fetched the state after the swap, so the only archiver's disk was then the only copy. So the state is now delivered before the swap.
+
+Cold pages cannot be: they go into a replica's own file, under its key. A large ledger's original is set aside instead. Its hosts lose their configs, get no tombstone, and its stop is not yet recorded. A seal is never taken back, so if the restore is undone the original takes the generation of its successor. That is safe only while the successor is fresh.
+
+To tell that hosts cannot reach their source, stalled seats were tried first. But a gateway calls no seat stalled until one is ready. So the hosts say it themselves.

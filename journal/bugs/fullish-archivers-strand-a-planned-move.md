@@ -8,8 +8,8 @@ Found by: a model that tested this round's fixes.
 
 **Cause.** The fix of `tenants-churn-fills-the-archivers` took a restore from a file for a new build, and kept a tenth of the disk free.
 
-**Mend.** A restore is held to no share, and the reserve is a fortieth.
+**Mend.** A restore is held to no share, and the reserve is a fortieth. A module that the archivers have takes no room.
 
-**Test.** `test_a_planned_move_ends_where_no_new_build_fits`
+**Test.** `test_a_planned_move_ends_where_no_new_build_fits`, `cluster.full_archivers`
 
-**Cost.** A tenant that restores again and again can use up the room for others' new builds. Once only the reserve is free, a restore is still refused, and its stop is not.
+**Cost.** A tenant that restores again and again can use up the room for others' new builds.

@@ -9,19 +9,20 @@ from sites import SiteTest
 
 class ReplacedLedgers(SiteTest, LargeLedgerTest):
     def begin_replacement(self, archivers):
-        """Returns once the successor is listed. No archiver gives it pages while that is cut from etcd."""
+        """Cuts the successor's source from the hosts while they fetch its pages, and returns that archiver."""
         cluster = self.start(hosts=3, archivers=archivers)
-        self.launch(*cluster.ids("h"), flags=["--disk-mib=100000"])
+        self.launch(*cluster.ids("h"), flags=["--disk-mib=100000", "--transfer-mib=1"])
         self.open_ledger(*LARGE)
         self.await_archived()
         self.original, self.pages = cluster.guest("books")["id"], self.pages_on("h1")
         blobs = set(cluster.folder.glob("archive/*/blob-*"))
         for archiver in cluster.ids("a"):
-            cluster.admin(archiver, "PUT", "/v1/fault", {"cut_etcd": True})
+            cluster.admin(archiver, "PUT", "/v1/fault", {"delay_ms": 200, "peers": cluster.ids("h")})
         self.command = self.begin("restore", "books", "--from-archive", "--replace")
         wait_until("etcd lists the successor", lambda: cluster.guest("books")["id"] != self.original and
                    f"/tercet/tenancies/h1/{cluster.guest('books')['id']}" in self.etcd().items("/tercet/tenancies/h1/"))
         [state] = set(cluster.folder.glob("archive/*/blob-*")) - blobs
+        cluster.admin(state.parent.name, "PUT", "/v1/fault", {"cut_in": True, "cut_out": True, "peers": cluster.ids("h")})
         return state.parent.name
 
     def assertOriginalServes(self):

@@ -59,7 +59,8 @@ bool FeedServer::on_message(GatewayFeeds& gateway, ForGuest<FromGateway> address
   }
 
   if (auto* saved = std::get_if<SavedEntries>(&addressed.message)) {
-    if (!room_.take(follower.spec().tenant, saved->packed.bytes.size())) {
+    // Once in the journal, and once in a closed file.
+    if (!room_.take(follower.spec().tenant, 2 * saved->packed.bytes.size())) {
       refuse_feed(addressed.succession);
       return true;
     }

@@ -4,6 +4,7 @@ namespace tercet::archive {
 namespace {
 
 constexpr uint64_t kUsedPerFreeByte = 16;
+constexpr uint64_t kJournalHeadroom = 16 << 20;  // The journal grows by 8 MiB at a time.
 constexpr Duration kMeasuringPeriod = 1s;
 // A snapshot that does not fit is fetched in vain no more often.
 constexpr Duration kShutOutFor = 5s;
@@ -14,7 +15,8 @@ bool TenantRoom::take(const std::string& tenant, uint64_t bytes) {
   if (is_shut_out(tenant)) return false;
   if (loop_.now() >= next_measure_) measure();
   uint64_t& used = used_[tenant];
-  if (bytes + (used + bytes) / kUsedPerFreeByte > free_) {
+  const uint64_t left_free = std::min(used, kJournalHeadroom) + used / kUsedPerFreeByte;
+  if (bytes + left_free > free_) {
     warn_(fmt::format("the disk has no room for more of {}'s guests, which go unarchived here",
                       tenant.empty() ? "the operator" : tenant));
     shut_out_until_[tenant] = loop_.now() + kShutOutFor;
