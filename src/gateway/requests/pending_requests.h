@@ -73,13 +73,16 @@ class PendingRequests {
   bool awaits_reply(InputId input) const;
   bool is_from_sibling(InputId input) const;
   InputId first_awaited() const;
-  // The reply has been voted. False if its client is only to hear that the input is saved.
-  bool note_reply(InputId input);
+  // The reply has been voted. False if its client is only to hear that the input is saved. If its
+  // key is refused, such a client gets that or its 202, whichever is released first.
+  bool note_reply(const Output& reply);
   // When the reply leaves. Empty if the client has been told meanwhile that there is none in time.
   std::optional<Waiter> take(InputId input);
 
   // The anchor of the oldest batch after this one whose clients want to hear that it is saved.
   std::optional<VirtualTime> first_to_acknowledge_after(Index batch) const;
+  // The newest such batch with an anchor before this one, or else zero.
+  Index last_to_acknowledge_before(VirtualTime anchor) const;
   // Tells the clients of the oldest such batch, if it is saved, calling `trace` first for each.
   bool acknowledge_next(Index saved, RealTime leave_at,
                         const std::function<void(const trace::Acknowledged&)>& trace);
@@ -101,7 +104,7 @@ class PendingRequests {
 
   // When the client that has waited longest was sealed.
   std::optional<RealTime> oldest_sealed() const;
-  // Removes the clients that await a reply to a saved input, but for siblings, which ask again.
+  // Removes the clients whose input is saved, but for siblings, which ask again.
   // Each has `timeout` from its sealing. Followed by abandon_sealed().
   std::vector<ClaimedReplies::Claimant> take_claimants(Index saved, Duration timeout);
   // Their outcome is unknown: a recovery may yet deliver them.
