@@ -326,10 +326,13 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 
 These include bugs that their mends caused. [The known issues](../../README.md#known-issues) say what is left of each.
 
+- [A 202 hid a refused key](a-202-hid-a-refused-key.md)
 - [A broken host could exhaust other nodes' memory](a-broken-host-exhausted-other-nodes.md)
 - [A deployment took a name that only hosts knew](a-deployment-took-a-name-that-only-hosts-knew.md)
+- [A former host foresaw a guest's random bytes](a-former-host-foresaw-random-bytes.md)
 - [A sound fourth seat was retired after a slow request](a-fourth-seat-was-retired-after-a-slow-request.md)
 - [A key lets an upgrade empty a ledger](a-key-lets-an-upgrade-empty-a-ledger.md)
+- [A move forgot those who awaited the archive](a-move-forgot-those-who-awaited-the-archive.md)
 - [A rebuild did not wait for its witnesses](a-rebuild-did-not-wait-for-its-witnesses.md)
 - [A storm of connections shut other clients out](a-storm-of-connections-shut-others-out.md)
 - [A ticket for one file opened all](a-ticket-for-one-file-opened-all.md)
@@ -337,9 +340,11 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [An order waited for a dead leader](an-order-waited-for-a-dead-leader.md)
 - [An answered webhook was sent again](answered-webhook-is-sent-again.md)
 - [archive-restore-regains-a-withdrawn-origin](archive-restore-regains-a-withdrawn-origin.md)
+- [With `--archive all`, saved requests got 504 and no 202](archived-guest-withholds-its-202s.md)
 - [An outage of archivers widens the loss of a site](archivers-outage-widens-a-sites-loss.md)
 - [Async timer pays again and again](async-timer-pays-again-and-again.md)
 - [A bank that asked late got no certificate](bank-that-asks-late-gets-no-certificate.md)
+- [`tercet bench` kept its own storm of retries going](bench-keeps-its-own-storm-going.md)
 - [A broken link left an archive's rot unmended](broken-link-leaves-an-archives-rot-unmended.md)
 - [Many open calls stalled a failover or a move](bulk-calls-prolong-a-failover.md)
 - [A burst of calls garbled approvals](burst-of-calls-garbles-approvals.md)
@@ -348,6 +353,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A call carried another Host header](call-carries-another-host-header.md)
 - [Calls had no User-Agent](calls-have-no-user-agent.md)
 - [`tercet calls` printed a secret](calls-prints-a-secret.md)
+- [A chunked upload got 408 in a line of 2.5 s](chunked-upload-gets-408-in-a-short-line.md)
 - [A continuation halted on one bad request](continuation-halts-on-one-bad-request.md)
 - [`--continue` took any backup of format 3](continue-takes-an-old-releases-hourly-backup.md)
 - [`--continue` took one file twice](continue-takes-one-file-twice.md)
@@ -355,9 +361,11 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A crashed import exhausted the hosts' memory](crashed-import-exhausts-the-hosts.md)
 - [A damaged module doomed later guests](damaged-module-dooms-later-guests.md)
 - [Dead merchants' names failed the bank's calls](dead-merchants-names-fail-the-banks-calls.md)
+- [Debugging sections stretched a failover](debug-sections-stretch-a-failover.md)
 - [A deployment before a rebuild took a lost name](deploy-before-a-rebuild-takes-a-lost-name.md)
 - [Drain calls the last copies no replicas](drain-calls-the-last-copies-no-replicas.md)
 - [Drain misses a quarantined guests seats](drain-misses-a-quarantined-guests-seats.md)
+- [A drain never ended on a starved machine](drain-never-ends-on-a-starved-machine.md)
 - [An emptied archiver stranded a restore](emptied-archiver-strands-a-restore.md)
 - [A store's ordinary failures blocked every restore from S3](empty-page-of-s3-blocks-the-copy-and-the-restore.md)
 - [The end of an overlap split the replicas](end-of-overlap-splits-the-replicas.md)
@@ -389,10 +397,12 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [JavaScript garbled a timer's name](javascript-garbles-a-timers-name.md)
 - [A JavaScript scan skipped a key that was written just ahead of it](javascript-scan-skips-a-key-ahead.md)
 - [The task of a JavaScript timer cannot call](javascript-timers-task-cannot-call.md)
+- [One trouble of two hosts was charged many times](ladder-strands-a-guest.md)
 - [A large ledger never regained its fourth replica](large-ledger-never-regains-its-fourth-replica.md)
 - [A large result gave clients each other's replies](large-result-gives-clients-each-others-replies.md)
 - [An archiver took its own copy in S3 for another's](late-put-stops-the-s3-copy.md)
 - [leaders-death-amid-replace-leaves-no-guest](leaders-death-amid-replace-leaves-no-guest.md)
+- [A learner asked the frozen host for its module](learner-asks-the-frozen-host-first.md)
 - [A listening server lost a call's result](listening-server-loses-a-calls-result.md)
 - [Log file lets an upgrade empty a ledger](log-file-lets-an-upgrade-empty-a-ledger.md)
 - [A long host name failed a neighbour's payment](long-host-name-fails-a-neighbours-payment.md)
@@ -413,6 +423,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A move lost an origin that a former namesake had given up](move-drops-an-origin-of-a-former-namesake.md)
 - [A move let two seats decide for longer](move-lets-two-seats-decide-for-longer.md)
 - [Move throws away the last copy](move-throws-away-the-last-copy.md)
+- [A move turned a sibling's 503 into a timeout](move-turns-a-passed-on-503-into-a-timeout.md)
 - [A move turned a sibling's decline into a timeout](move-turns-a-siblings-decline-into-unknown.md)
 - [A new guest pushed out the backups of a tenant's stopped one](namesake-deletes-a-tenants-backups.md)
 - [A guest that was deployed just after a rebuild was stopped with no archive](new-guest-after-a-rebuild-is-stopped-unarchived.md)
@@ -433,6 +444,8 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [Six gaps in the first record of withdrawals](open-namesake-opens-a-restored-ledger.md)
 - [Overdue timers fired in the order of their names](overdue-timers-fire-out-of-order.md)
 - [An overlap charges and does not book](overlap-charges-and-does-not-book.md)
+- [An overlap drops work after four calls in all](overlap-drops-all-but-four-captures.md)
+- [An overlap gets round a lock, and runs a job twice](overlap-gets-round-a-lock.md)
 - [An overlap kept an old job running](overlap-keeps-an-old-job-running.md)
 - [An overlap goes ahead where it is unsafe](overlap-takes-what-the-old-program-needs.md)
 - [Overlap waits for a long report](overlap-waits-for-a-long-report.md)
@@ -458,12 +471,15 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [replace-deletes-a-guest-it-cannot-start](replace-deletes-a-guest-it-cannot-start.md)
 - [replace-deletes-payments-of-absent-hosts](replace-deletes-payments-of-absent-hosts.md)
 - [A restart reordered answered requests](restart-reorders-answered-requests.md)
+- [Hosts that had restarted delayed a later failover](restarted-hosts-delay-a-later-failover.md)
 - [A resting gateway neither served nor refused](resting-gateway-neither-serves-nor-refuses.md)
 - [A restore amid an overlap booked no charge](restore-amid-overlap-books-no-charge.md)
 - [A restore fired timers early](restore-fires-timers-early.md)
+- [A restore held up a neighbour's replacement](restore-holds-up-a-neighbours-replacement.md)
 - [A restore took an older guest of the name](restore-takes-an-older-namesake.md)
 - [A restored guest repeated its random keys](restored-guest-repeats-its-random-keys.md)
 - [A restored guest's standby fetched four copies](restored-standby-fetches-four-copies.md)
+- [A result stopped a guest's outputs while a replica was down](result-stops-outputs-with-a-replica-down.md)
 - [A result waited for more room than was kept for it](result-waits-for-room-it-does-not-need.md)
 - [A returning controller deposed healthy gateways](returning-controller-deposes-healthy-gateways.md)
 - [Revocations that passed no guard](revocations-that-passed-no-guard.md)
@@ -477,12 +493,14 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [Rust scan undoes its own writes](rust-scan-undoes-its-own-writes.md)
 - [Rust's timers got every upgrade refused](rust-timers-get-every-upgrade-refused.md)
 - [A restore from S3 brought a stopped guest back](s3-revives-a-stopped-guest-with-an-old-ledger.md)
+- [Seats in one zone confirmed inputs](seats-in-one-zone-confirmed-inputs.md)
 - [A second move lost open calls](second-move-loses-open-calls.md)
 - [Setting under a table opens a guest](setting-under-a-table-opens-a-guest.md)
 - [A sibling saw its caller's host name in its URL](sibling-gets-its-callers-url.md)
 - [A sibling's reads evicted clients' replies](siblings-reads-evict-clients-replies.md)
 - [A gateway that stopped dropped approvals and replies](sigterm-drops-approvals-that-nobody-has-asked-for.md)
 - [A stopping gateway dropped results that it had yet to hand over](sigterm-drops-results-not-yet-handed-over.md)
+- [A silent fourth seat stalled a move](silent-fourth-seat-stalls-a-move.md)
 - [A site's restore dropped a call to a sibling](site-restore-drops-a-call-to-a-sibling.md)
 - [A site's restore failed calls between guests](site-restore-fails-calls-between-guests.md)
 - [`restore --site` left a guest out](site-restore-leaves-a-guest-out.md)
@@ -495,15 +513,18 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A slow partner turned the clock back](slow-partner-turns-the-clock-back.md)
 - [A small guest's backup was refused](small-guests-backup-is-refused.md)
 - [Spare old controller charges twice](spare-old-controller-charges-twice.md)
+- [A starved gateway charged its guests](starved-gateway-charges-its-guests.md)
 - [The status and a roll took a broken etcd for whole](status-hides-a-dead-etcd.md)
 - [stop-after-a-rebuild-skips-the-archive](stop-after-a-rebuild-skips-the-archive.md)
 - [A second command spoilt the file of `stop --backup`](stop-backup-misses-payments.md)
 - [stop-of-a-quarantined-guest-has-no-fence](stop-of-a-quarantined-guest-has-no-fence.md)
 - [A stopping gateway dropped payments that it had passed on](stopping-gateway-drops-payments-it-passed-on.md)
+- [A flood of 401s had another tenant's passed-on payments refused](strangers-flood-refuses-a-passed-on-guest.md)
 - [A tenant was told to stop its guest](tenant-is-told-to-stop-its-guest.md)
 - [One tenant's builds filled every archiver](tenants-churn-fills-the-archivers.md)
 - [Tenants' holds stalled a failover](tenants-holds-stall-a-failover.md)
 - [Two old disks pass for current ones (K18)](two-old-disks-pass-for-current.md)
+- [The note of a restore with no answer was ignored after a lost etcd](unanswered-note-is-ignored-after-a-lost-etcd.md)
 - [An unanswered restore left no note](unanswered-restore-leaves-no-used-note.md)
 - [An undone upgrade killed an old program](undone-upgrade-kills-an-old-program.md)
 - [An undone upgrade stranded a fourth replica (K43)](undone-upgrade-strands-a-fourth-replica.md)
@@ -511,6 +532,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [An archiver that hosts could not reach hung a restore](unreachable-archiver-hangs-a-restore.md)
 - [A webhook that no gateway would send was committed](unsendable-webhook-is-committed.md)
 - [A repeat with no signature got a signer's reply](unsigned-repeat-gets-a-signers-reply.md)
+- [A guest that never started hid its namesake](unstarted-guest-hides-its-namesake.md)
 - [A fork from before `--allow-call` charged twice](until-before-allow-call-charges-twice.md)
 - [A restore brought back a withdrawn token or secret](until-brings-a-withdrawn-token-back.md)
 - [`--until` went by one gateway's calendar](until-goes-to-the-wrong-moment.md)
@@ -518,6 +540,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [An unused key was perhaps carried out](unused-key-is-perhaps-carried-out.md)
 - [An update of libc stopped hosts compiling](update-of-libc-stops-hosts-compiling.md)
 - [Upgrade drops a captures result](upgrade-drops-a-captures-result.md)
+- [An upgrade drops a function of Go's `time.AfterFunc`](upgrade-drops-a-go-after-func.md)
 - [An upgrade dropped a Go call that waited its turn](upgrade-drops-a-go-call-that-waits-its-turn.md)
 - [An upgrade drops unmarked work](upgrade-drops-unmarked-work.md)
 - [The guide restarted a missing unit](upgrade-guide-restarts-a-missing-unit.md)

@@ -27,6 +27,7 @@
 #include "sim/noisy_neighbour.h"
 #include "sim/notifier_story.h"
 #include "sim/parking_story.h"
+#include "sim/pause_story.h"
 #include "sim/restores_story.h"
 #include "sim/rival_commands.h"
 #include "sim/rot_stories.h"
@@ -614,6 +615,7 @@ constexpr std::array kStories = {
     Story{"host-lost", 80, host_lost},
     Story{"no-spare-host", 20, no_spare_host},
     Story{"long-pause", 0, long_pause},
+    Story{"pause-as-clients-see-it", 0, pause_as_clients_see_it},
     Story{"outputs-go-on", 0, outputs_go_on},
     Story{"outputs-behind-a-result", 0, outputs_behind_a_result},
     Story{"restores-with-a-seat-down", 0, restores_with_a_seat_down},
@@ -652,6 +654,7 @@ constexpr std::array kStories = {
     Story{"four-seats-lose-a-host", 0, four_seats_lose_a_host},
     Story{"four-seats-lose-a-zone", 0, four_seats_lose_a_zone},
     Story{"four-seats-lose-a-host-in-a-move", 0, four_seats_lose_a_host_in_a_move},
+    Story{"four-seats-move-without-one", 0, four_seats_move_without_one},
     Story{"four-seats-lose-three", 0, four_seats_lose_three},
     Story{"lost-files", 0, lost_files},
     Story{"weeks", 0, weeks},
@@ -757,6 +760,7 @@ constexpr std::array kStories = {
     Story{"far-gateway", 0, far_gateway},
     Story{"gateway-cut-from-one-seat", 0, gateway_cut_from_one_seat},
     Story{"zone-lost-with-little-cpu", 0, zone_lost_with_little_cpu},
+    Story{"both-leaders-lost", 0, both_leaders_lost},
     Story{"zone-lost-with-less-cpu", 0, zone_lost_with_less_cpu},
     Story{"leader-out-of-reach", 0, leader_out_of_reach},
     Story{"seat-lies-about-the-module", 0, seat_lies_about_the_module},

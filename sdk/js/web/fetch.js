@@ -20,7 +20,7 @@ export function onCallResult(id, status, lines, body) {
   openCalls.delete(id);
 }
 
-// The guest's clock runs through a pause of the cluster, in which a call cannot leave. The gateway
+// The guest's clock runs while the schedule holds a call back, which can take 2 s. The gateway
 // times a call from when it sends it, and always brings a result. So it is told the time until `due`,
 // and its result decides whether the call has timed out. Any other abort ends the wait at once.
 function call({ method, url, lines, content }, signal, due) {
