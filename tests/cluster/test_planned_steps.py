@@ -141,10 +141,13 @@ class PlannedSteps(ShopTest):
         self.bill_during(move_twice, "g1")
 
     def bill_while_no_gateway_could_follow(self, *absent):
+        quiet_url = self.cluster.deploy("quiet", "payments", "--gateway=g1")
+
         def restart():
             self.cluster.kill(*absent)
             self.cluster.send(signal.SIGTERM, "g1")
             time.sleep(9)  # The bank is that slow.
+            self.assertEqual(request("GET", quiet_url + "/total").status, 200)
             self.bank.answering.set()
             self.cluster.await_exit("g1")
             self.cluster.up()
@@ -152,16 +155,30 @@ class PlannedSteps(ShopTest):
         self.bill_during(restart, "g1")
 
     def test_the_last_gateway_stays_for_a_slow_call(self):
-        self.start(hosts=3, gateways=1)
+        self.start(hosts=5, gateways=1)
         self.bill_while_no_gateway_could_follow()
 
     def test_a_gateway_stays_for_a_slow_call_if_the_other_is_down(self):
-        self.start(hosts=3, gateways=2)
+        self.start(hosts=5, gateways=2)
         self.bill_while_no_gateway_could_follow("g2")
 
     def test_a_gateway_stays_for_a_slow_call_if_no_controller_is_up(self):
-        self.start(hosts=3, gateways=2)
+        self.start(hosts=5, gateways=2)
         self.bill_while_no_gateway_could_follow("c1")
+
+    def test_the_second_of_two_gateways_that_stop_stays_for_the_firsts_call(self):
+        cluster = self.start(hosts=3, gateways=2)
+
+        def restart_both():
+            cluster.send(signal.SIGTERM, "g1")
+            wait_until("it serves on g2", lambda: [cluster.guest("shop")[key] for key in ("gateway", "state")] == ["g2", "serving"])
+            cluster.send(signal.SIGTERM, "g2")
+            time.sleep(14)  # The bank is that slow.
+            self.bank.answering.set()
+            cluster.await_exit("g1", "g2")
+            cluster.up()
+
+        self.bill_during(restart_both, "g1")
 
     def test_a_client_whose_202_awaits_the_archive_is_answered_after_a_move(self):
         cluster = self.start(hosts=3, gateways=2, archivers=1)

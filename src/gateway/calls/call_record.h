@@ -26,11 +26,7 @@ class CallRecord {
   bool awaits_a_successor() const { return !unsaved_.empty() && !was_asked_; }
   // It has, or will have, a result that no log has and that no later epoch has been given.
   bool is_sole_witness() const;
-  // Of the calls that were sent, and whose results are not saved. Zero if there is none.
-  uint64_t last_unsaved() const { return unsaved_.empty() ? 0 : unsaved_.rbegin()->first; }
-  bool has_saved_up_to(uint64_t number) const {
-    return unsaved_.empty() || unsaved_.begin()->first > number;
-  }
+  bool has_unsaved() const { return !has_ended() && !unsaved_.empty(); }
   ResponseRoom& room() { return room_; }
   // Of the results that it keeps.
   size_t bytes() const;

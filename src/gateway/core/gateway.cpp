@@ -133,21 +133,9 @@ bool Gateway::may_have_call_news() const {
   });
 }
 
-std::function<bool()> Gateway::watch_sent_calls() const {
-  std::vector<std::pair<std::shared_ptr<CallRecord>, uint64_t>> sent;
-  for (const auto& [id, guest] : guests_)
-    sent.emplace_back(guest.frontend->call_record(), guest.frontend->call_record()->last_unsaved());
-  return [sent] {
-    return std::ranges::all_of(sent, [](const auto& each) {
-      return each.first->has_ended() || each.first->has_saved_up_to(each.second);
-    });
-  };
-}
-
-void Gateway::resume_guests_with_calls() {
-  for (const auto& [id, guest] : guests_) {
-    if (guest.frontend->has_calls_ahead()) resume(id);
-  }
+bool Gateway::has_unsaved_calls() const {
+  return std::ranges::any_of(
+      guests_, [](const auto& each) { return each.second.frontend->call_record()->has_unsaved(); });
 }
 
 bool Gateway::has_calls_ahead() const {

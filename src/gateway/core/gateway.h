@@ -64,9 +64,8 @@ class Gateway {
   void refuse_requests_that_may_call() { refuses_callers_ = true; }
   // Whether a call is open, or a request that may lead to one.
   bool has_calls_ahead() const;
-  // The result says whether all calls that have been sent by now have their results in the log.
-  std::function<bool()> watch_sent_calls() const;
-  void resume_guests_with_calls();
+  // Whether a call has been sent whose result is not saved.
+  bool has_unsaved_calls() const;
 
   std::vector<GuestReport> reports() const;
   // The guest's newest voted log output, oldest first.

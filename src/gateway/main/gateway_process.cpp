@@ -40,9 +40,10 @@ constexpr Duration kLastReplies = 2s;
 // its guests ask ten times a second while a call is under way.
 constexpr Duration kLastInquiries = 2s;
 constexpr Duration kSlowTakeover = 8s;  // Until the first question about a call that it has sent.
-// The last gateway has nobody to hand calls to, so it waits this long for them to end. After that
-// it waits only for those that it has sent by then: a guest's timers may never stop calling.
+// The last gateway has nobody to hand calls to. While none is under way, it waits this long for
+// those that are yet to be sent: a review or an archive may hold them for good.
 constexpr Duration kLastCalls = 5s;
+constexpr Duration kNextCall = 250ms;  // For the call that a result leads to.
 // A guest that has not moved by then has no controller, or no other gateway that is up.
 constexpr Duration kNoSuccessor = 3s;
 constexpr Duration kLongestHop = 500ms;
@@ -263,25 +264,27 @@ class GatewayRole final : public node::NodeRole {
   void await_calls(const std::function<bool()>& is_needless, const Task& then) {
     if (is_needless()) return then();
     gateway_.refuse_requests_that_may_call();
-    const auto is_idle = [=, this] { return is_needless() || !gateway_.has_calls_ahead(); };
-    wait_for(is_idle, node_.loop().now() + kLastCalls, [=, this] {
-      wait_for(
-          [=, are_saved = gateway_.watch_sent_calls()] { return is_needless() || are_saved(); },
-          node_.loop().now() + front::OutboundCaller::kLongestTimeout, then);
-    });
+    const auto is_over = [=, this, began = node_.loop().now()] {
+      const RealTime now = node_.loop().now();
+      if (gateway_.has_unsaved_calls()) call_under_way_at_ = now;
+      return is_needless() ||
+             now > (gateway_.has_calls_ahead() ? std::max(began, call_under_way_at_) + kLastCalls
+                                               : call_under_way_at_ + kNextCall);
+    };
+    wait_for(is_over, node_.loop().now() + kLastCalls + front::OutboundCaller::kLongestTimeout,
+             then);
   }
 
   void hand_guests_over(const Task& done) {
     agent_->leave([this, done] {
-      relay_->drain([this] { has_relay_drained_ = true; });
-      clients_->drain([this] { have_clients_drained_ = true; });
       const auto is_rid_of_calls = [this] {
         return !agent_->knows_other_gateways() ||
-               (!gateway_.has_calls_ahead() && gateway_.watch_sent_calls()());
+               (!gateway_.has_calls_ahead() && !gateway_.has_unsaved_calls());
       };
       wait_for(is_rid_of_calls, node_.loop().now() + kNoSuccessor, [=, this] {
-        if (!is_rid_of_calls()) gateway_.resume_guests_with_calls();
-        await_calls(is_rid_of_calls, [this, done] { give_last_answers(done); });
+        if (is_rid_of_calls()) return give_last_answers(done);
+        for (const auto& [guest, name] : names_) gateway_.resume(guest);
+        await_calls([this] { return names_.empty(); }, [this, done] { give_last_answers(done); });
       });
     });
   }
@@ -289,6 +292,8 @@ class GatewayRole final : public node::NodeRole {
   // It stays for the requests that it has passed on or claimed, and for questions about its calls.
   void give_last_answers(const Task& done) {
     asked_of_calls_at_ = last_replies_from_ = node_.loop().now();
+    relay_->drain([this] { has_relay_drained_ = true; });
+    clients_->drain([this] { have_clients_drained_ = true; });
     const auto is_over = [this] {
       const RealTime now = node_.loop().now();
       const bool is_last = !agent_->knows_other_gateways();
@@ -378,8 +383,12 @@ class GatewayRole final : public node::NodeRole {
   size_t inquire(const CallId& call, const HearCallNews& hear) {
     // This gateway may have had the guest before, too.
     node_.loop().defer([this, call, hear] { hear(gateway_.news_of(call)); });
+    const auto hear_former = [this, hear](const CallNews& news) {
+      if (news.is_under_way) call_under_way_at_ = node_.loop().now();
+      hear(news);
+    };
     return 1 + std::ranges::count_if(agent_->former_relays(call.guest), [&](const Address& relay) {
-             return relay_->inquire(relay, call, hear);
+             return relay_->inquire(relay, call, hear_former);
            });
   }
 
@@ -603,6 +612,7 @@ class GatewayRole final : public node::NodeRole {
   std::unique_ptr<Timer> last_replies_;
   std::unique_ptr<Timer> leaving_timer_;
   RealTime asked_of_calls_at_;
+  RealTime call_under_way_at_;  // When one of its guests' was last known to be, here or elsewhere.
   RealTime last_replies_from_;
   bool has_relay_drained_ = false;
   bool have_clients_drained_ = false;

@@ -113,8 +113,8 @@ bool Relay::dispatch(Errand& errand, const ClientInput& input) {
   }
   const uint64_t token = errand.arrival.token;
   // A request that no gateway has checked still has its token, for the frontend to check.
-  const bool is_checked_later = token == kNoToken && owner->is_local;
-  if (token != kNewerToken && !is_checked_later && !handler_.accepts(errand.guest, token)) {
+  const bool is_accepted = token == kNewerToken || handler_.accepts(errand.guest, token);
+  if (!is_accepted && token != kNoToken) {
     errand.respond({.verdict = Verdict::kUnavailable, .reason = kTokenHasChanged});
     return true;
   }
@@ -139,8 +139,8 @@ bool Relay::dispatch(Errand& errand, const ClientInput& input) {
                 .due = errand.arrival.time,
                 .await = errand.await,
                 .input = input},
-               {token, owner->awaits_token ? 0 : owner->version}, owner->bandwidth_mib,
-               std::move(errand.respond));
+               {token, is_accepted && !owner->awaits_token ? owner->version : 0},
+               owner->bandwidth_mib, std::move(errand.respond));
   return true;
 }
 

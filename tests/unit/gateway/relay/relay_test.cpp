@@ -323,6 +323,12 @@ TEST_F(RelayTest, AnOwnerThatIsBehindTakesANewTokenOnTheWordOfAGatewayThatIsNot)
   EXPECT_TRUE(gets(b, 1));
 }
 
+TEST_F(RelayTest, WhatWasReadBeforeATokenWasSetIsPassedOnForTheOwnerToCheck) {
+  a.refused_token = b.refused_token = token = kNoToken;
+  send();
+  EXPECT_TRUE(gets(b, 1));
+}
+
 TEST_F(RelayTest, ItsWordHoldsAfterASecondHop) {
   key = CheckedKey::join(key, "new");
   b.refused_token = c.refused_token = kNewerToken;
