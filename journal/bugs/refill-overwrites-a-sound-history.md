@@ -16,3 +16,5 @@ To count after a start only once both others have answered was rejected, since t
 **Test.** `test_archive_refills.MissedEvents`
 
 **Cost.** Each busy archiver writes to etcd every 5 s, and at each stop.
+
+Controllers keep the marks too, and give them back to an old or empty etcd. If they are lost with it, no node that answers may have seen the later folder.

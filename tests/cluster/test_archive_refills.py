@@ -1,6 +1,7 @@
 """The archivers of a set keep each other's copies of stopped guests whole."""
 
 import os
+import re
 import shutil
 import time
 
@@ -116,6 +117,33 @@ class MissedEvents(RefillTest):
             self.cluster.admin(archiver, "PUT", "/v1/fault", {"cut_etcd": True})
         self.cluster.run("stop", "till", "--yes")
         self.replace_disks_at_a_new_site()
+        self.assertRestores(1)
+
+    def test_an_earlier_copy_of_its_own_folder_is_no_witness_after_etcd_is_lost(self):
+        cluster = self.start(hosts=3, archivers=3)
+        cluster.deploy("till")
+        self.await_archived()
+        self.end("a1")
+        shutil.copytree(self.archive_of("a1"), cluster.folder / "old")
+        self.launch("a1")
+        self.end("a3")
+        self.pay()
+        key = "/tercet/state/last-blocks/a1"
+        before = self.etcd().items(key)
+        cluster.run("stop", "till", "--yes")
+        wait_until("etcd has a later mark", lambda: self.etcd().items(key) != before)
+        self.end("a1", "a2")
+        mark = re.compile(f"{key}.{{1,8}}{self.etcd().items(key)[key][0].decode()}".encode(), re.DOTALL)
+        wait_until("c1 has saved it", lambda: any(
+            mark.search(file.read_bytes()) for file in cluster.folder.glob("controllers/**/lasting")))
+        self.end(*self.commands)
+        for part in ("etcd", "hosts", "archive/a1"):
+            shutil.rmtree(cluster.folder / part)
+        (cluster.folder / "old").rename(self.archive_of("a1"))
+        self.launch("e1", "c1")
+        self.launch(*cluster.ids("g"), *cluster.ids("h"), "a1", "a3")
+        self.assertRefused(self.restore(), "1 of the 3 archivers")
+        self.launch("a2")
         self.assertRestores(1)
 
     def test_an_earlier_copy_of_its_own_folder_is_no_witness(self):

@@ -20,9 +20,13 @@ constexpr Duration kRegisterPeriod = 1s;
 constexpr Duration kPublishPeriod = 5s;
 constexpr Duration kRememberPeriod = 100ms;
 
-// Only that archiver reads or writes it.
+bool belongs_in_site_records(const std::string& key) {
+  return cluster::LastingRecords::covers(key) &&
+         !key.starts_with(cluster::LastingRecords::kFolderMarks);
+}
+
 std::string last_block_key(const std::string& archiver) {
-  return keys::kState + "last-blocks/" + archiver;
+  return std::string(cluster::LastingRecords::kFolderMarks) + archiver;
 }
 
 cluster::MemoryPlace place_in(ArchiveStore& store) {
@@ -89,13 +93,13 @@ void SiteWatcher::register_self() {
 }
 
 // Nothing in a folder shows that it is an earlier copy, which lacks what this archiver has
-// confirmed since. A feed makes up for that, but a stopped guest has none.
+// confirmed since. A feed makes up for that, but a stopped guest has none. A new etcd gets the mark
+// from a controller, perhaps late.
 void SiteWatcher::check_age_of_folder() {
-  const std::optional<uint64_t> own = std::exchange(unchecked_block_, std::nullopt);
+  has_checked_folder_ = true;
   uint64_t published = 0;
-  if (!own ||
-      !absl::SimpleAtoi(mirror_.get(last_block_key(self_.id)).value.value_or(""), &published) ||
-      *own >= published)
+  if (!absl::SimpleAtoi(mirror_.get(last_block_key(self_.id)).value.value_or(""), &published) ||
+      published <= explained_block_)
     return;
   for (const auto& [id, succession] : store_.catalog().successions()) {
     if (!succession.runs.empty() && !fed_at_start_.contains(id)) store_.record(StopVouching{id});
@@ -103,6 +107,7 @@ void SiteWatcher::check_age_of_folder() {
   // The mark must never fall, and the folder that set it may have gone further before it was lost.
   constexpr uint64_t kUnpublishedBlocks = uint64_t{1} << 32;
   store_.record(SkipBlocks{std::max(published, store_.last_block()) + kUnpublishedBlocks});
+  explained_block_ = published;
 }
 
 void SiteWatcher::publish_last_block() {
@@ -110,6 +115,7 @@ void SiteWatcher::publish_last_block() {
   published_at_ = context_.loop.now();
   const std::string key = last_block_key(self_.id), block = std::to_string(store_.last_block());
   if (mirror_.get(key).value == block) return;
+  explained_block_ = store_.last_block();
   store_.when_durable([&etcd = context_.store, key, block] {
     etcd.commit({.writes = {{key, block}}}, [](const Result<Store::Outcome>&) {});
   });
@@ -127,7 +133,7 @@ void SiteWatcher::follow(const std::vector<Store::Item>& changes) {
         has_current_peers_ = knows_all_messages(Format{format->number});
       }
     }
-    has_changed |= item.key == keys::kSite || cluster::LastingRecords::covers(item.key) ||
+    has_changed |= item.key == keys::kSite || belongs_in_site_records(item.key) ||
                    item.key.starts_with(keys::kSpecs);
     has_changed |=
         item.key.starts_with(keys::kRestoredSites) || (has_unseen_ && item.key == keys::kPulse);
@@ -160,7 +166,7 @@ WallTime SiteWatcher::latest_calendar() const {
 }
 
 void SiteWatcher::on_fed(const GuestSpec& spec) {
-  if (unchecked_block_) fed_at_start_.insert(succession_of(spec));
+  if (!has_checked_folder_) fed_at_start_.insert(succession_of(spec));
   const SiteRecords::Guest guest{spec.name, succession_of(spec)};
   const SiteRecords* present = nullptr;
   for (const auto& [id, each] : store_.catalog().sites()) {
@@ -243,7 +249,7 @@ void SiteWatcher::follow_lasting(const std::vector<Store::Item>& changes) {
     }
   }
   for (const Store::Item& item : changes) {
-    lasting_.follow(item);
+    if (belongs_in_site_records(item.key)) lasting_.follow(item);
     lineages_.follow(item);
   }
   remember();

@@ -65,8 +65,9 @@ class SiteWatcher {
   Bytes own_record_;
   bool has_current_peers_ = false;
   ArchiveStore& store_;
-  std::optional<uint64_t> unchecked_block_ = store_.last_block();  // The last, as it started.
-  std::set<GuestId> fed_at_start_;                                 // Before that was checked.
+  uint64_t explained_block_ = store_.last_block();  // A higher mark in etcd is another folder's.
+  bool has_checked_folder_ = false;
+  std::set<GuestId> fed_at_start_;  // Before that.
   RealTime published_at_;
   const Seal seal_;
   std::map<std::string, ListedGuest> guests_;

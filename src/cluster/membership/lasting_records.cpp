@@ -1,5 +1,7 @@
 #include "cluster/membership/lasting_records.h"
 
+#include <absl/strings/numbers.h>
+
 #include "cluster/records/keys.h"
 #include "cluster/records/withdrawn_record.h"
 #include "common/base/codec.h"
@@ -15,11 +17,14 @@ constexpr size_t kMostWrittenBack = 16;  // Inside the store's limit on one tran
 bool LastingRecords::covers(const std::string& key) {
   return key.starts_with(keys::kRevoked) || key.starts_with(keys::kTenants) ||
          key.starts_with(keys::kWithdrawn) || key.starts_with(keys::kStopped) ||
-         key.starts_with(keys::kQuotas) || key.starts_with(keys::kRecentBackups);
+         key.starts_with(keys::kQuotas) || key.starts_with(keys::kRecentBackups) ||
+         key.starts_with(kFolderMarks);
 }
 
 std::optional<RecordVersion> LastingRecords::version_of(const std::string& key, ByteView value) {
   if (key.starts_with(keys::kRevoked)) return RecordVersion{};  // Only its key counts.
+  if (RecordVersion mark; key.starts_with(kFolderMarks))
+    return absl::SimpleAtoi(std::string(value), &mark.number) ? std::optional(mark) : std::nullopt;
   if (key.starts_with(keys::kWithdrawn)) {
     const auto withdrawn = decode<WithdrawnRecord>(value);
     if (!withdrawn) return std::nullopt;

@@ -21,6 +21,10 @@ class LastingRecords {
     Store::Revision committed = 0;  // If this process wrote it.
   };
 
+  // Then an archiver's id. Each has the number of its journal's last block, by which it knows an
+  // earlier copy of its folder. These change every few seconds, so only controllers keep them.
+  static constexpr std::string_view kFolderMarks = "/tercet/state/last-blocks/";
+
   static bool covers(const std::string& key);
   // Empty if the record is damaged.
   static std::optional<RecordVersion> version_of(const std::string& key, ByteView value);

@@ -468,11 +468,9 @@ void ClusterState::discard_set_aside(const std::string& name) {
   if (!found) return;
   const GuestRecord& record = found.mapped();
   std::vector<Store::Write> writes{{keys::kSetAside + name, std::nullopt}};
-  const PlacementRecord ended{.tombstone =
-                                           Tombstone{.guest = record.spec.id, .stopped = true}};
+  const PlacementRecord ended{.tombstone = Tombstone{.guest = record.spec.id, .stopped = true}};
   for (const Member& member : record.assignment.members())
-    writes.push_back(
-        {keys::replica_config(member.host, record.spec.id), print_record(ended)});
+    writes.push_back({keys::replica_config(member.host, record.spec.id), print_record(ended)});
   chain_.append(std::move(writes));
   for (const OnRemoval& note : note_removal_) note(record);
 }
