@@ -1,0 +1,13 @@
+# A guest's 500 is replayed to every attempt of a webhook
+
+Open.
+
+Found by: a model's outside check of clients.
+
+**How it showed.** A guest answered another's webhook with 500 once. It saw one of five attempts, and the sender gave up with `lastStatus` 500.
+
+**Cause.** Two promises meet. A webhook keeps one key, even when resent (P80), and a guest sees each key once, whatever it replies (P35).
+
+**Options.** A new key after a replayed failure breaks P80. Not recording a 5xx breaks P35. Under either, a guest that books an event and then throws books it again. Only the receiver knows that it did nothing, and it can say so with `Tercet-Nothing-Done`. The code is unchanged, and webhooks.md now says this.
+
+**Test.** `test_a_guest_that_did_nothing_with_a_signed_webhook_gets_it_again` shows that this way out works.
