@@ -1,6 +1,6 @@
 # The faults that 0.2.0 admitted
 
-A model read the documents, journal, tests and history of 7e8ce1c3, and numbered each fault that they admit. Of these 105, 13 are fixed and 92 are among the known issues. None was shown to be no bug.
+A model read the documents, journal, tests and history of 7e8ce1c3, and numbered each fault that they admit. Of these 105, 15 are fixed and 90 are among the known issues. None was shown to be no bug.
 
 Many that are listed are mended in part. The README's line says what is left, and a comment in its source has the number.
 
@@ -26,7 +26,7 @@ Many that are listed are mended in part. The README's line says what is left, an
 | K18 | Two old disks | Listed under [lost data](../README.md#lost-data) |
 | K19 | The example ledger holds money | [Fixed](bugs/example-ledger-holds-money-for-ever.md) |
 | K20 | Calls repeated in a roll | Listed under [wrong answers](../README.md#wrong-answers) |
-| K21 | A released fork charges again | Listed under [wrong answers](../README.md#wrong-answers) |
+| K21 | A released fork charges again | [Fixed](bugs/released-fork-pays-a-jobs-later-steps-again.md) |
 | K22 | `--continue` takes a file twice | Listed under [wrong answers](../README.md#wrong-answers) |
 | K23 | S3 revives a stopped guest | Listed under [wrong answers](../README.md#wrong-answers) |
 | K24 | A waking gateway's 404 | [Fixed](bugs/waking-gateway-denies-a-restored-guest.md) |
@@ -104,7 +104,7 @@ Many that are listed are mended in part. The README's line says what is left, an
 | K96 | The meter delays honest guests | Listed under [slow replies and pauses](../README.md#slow-replies-and-pauses) |
 | K97 | Overload makes requests wait | Listed under [slow replies and pauses](../README.md#slow-replies-and-pauses) |
 | K98 | An upgrade holds requests | Listed under [slow replies and pauses](../README.md#slow-replies-and-pauses) |
-| K99 | A planned move gives 504 | Listed under [wrong answers](../README.md#wrong-answers) |
+| K99 | A planned move gives 504 | [Fixed](bugs/sigterm-drops-approvals-that-nobody-has-asked-for.md) |
 | K100 | Requests failed in a rotation | Listed under [crashes and hangs](../README.md#crashes-and-hangs) |
 | K101 | Large bodies delay neighbours | Listed under [the rest](../README.md#the-rest) |
 | K102 | Healthy replicas are replaced | Listed under [slow replies and pauses](../README.md#slow-replies-and-pauses) |

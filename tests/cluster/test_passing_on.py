@@ -65,6 +65,14 @@ class PassingOn(ClusterTest):
     def cents_paid(self):
         return 1_000_000 - self.cluster.insist("shop", "GET", "/balance/1").json["balance"]
 
+    def test_uploads_that_are_dealt_out_over_gateways_wait_for_their_turn(self):
+        self.deploy("store", "hello", "--gateway=g1", "--bandwidth-mib=2")
+        urls = [self.at(gateway, "store") + "/" for gateway in ("g1", "g2", "g3")] * 8
+        wait_until("it serves", lambda: all(request("GET", url).status == 200 for url in urls[:3]))
+        with concurrent.futures.ThreadPoolExecutor(len(urls)) as pool:
+            statuses = pool.map(lambda url: request("POST", url, b"x" * (384 << 10)).status, urls)
+        self.assertEqual(collections.Counter(statuses), {200: len(urls)})
+
     def test_a_key_and_its_credentials_mean_the_same_at_every_gateway(self):
         self.deploy("shop", "payments", "--gateway=g1")
         key = fresh_key()

@@ -2,12 +2,24 @@
 
 import base64
 
-from harness import ClusterTest, wasm
+from harness import ClusterTest, wait_until, wasm
 from notifier_cases import NotifierCases
 
 
 class TimersAndSecrets(NotifierCases, ClusterTest):
     MODULE = wasm("notifier")
+
+    def test_a_guest_that_did_nothing_with_a_signed_webhook_gets_it_again(self):
+        cluster = self.start(hosts=6)
+        cluster.deploy("ledger", "clerk")
+        url = cluster.guest("ledger")["url"].rstrip("/")
+        (key := cluster.folder / "signing.txt").write_text("secret")
+        cluster.deploy("shop", "notifier", f"--secret=signing={key}", f"--env=HOOKS={url}/pay", "--env=VERSION=1",
+                       "--allow-call", url.partition("/g/")[0])
+        cluster.insist("ledger", "POST", "/closed")
+        self.ask("/set", "paid 0")
+        wait_until("an attempt fails", lambda: "status 503" in cluster.run("logs", "shop").stdout)
+        wait_until("it is booked", lambda: cluster.insist("ledger", "POST", "/open").body == b"1")
 
     def test_they_outlive_an_upgrade_dead_nodes_and_a_restore(self):
         self.start_notifier()

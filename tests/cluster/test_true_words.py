@@ -5,7 +5,7 @@ import json
 import signal
 import time
 
-from harness import ClusterTest, tercet, wait_until, wasm
+from harness import ClusterTest, request, tercet, wait_until, wasm
 from test_rolling_upgrade import FORMAT4_RELEASE, LAST_RELEASE
 
 
@@ -34,6 +34,13 @@ class Etcd(ClusterTest):
 
 
 class Commands(ClusterTest):
+    def test_clients_of_a_guest_that_is_held_for_its_stop_are_told_so(self):
+        cluster = self.start(hosts=3, archivers=0)
+        cluster.deploy("shop")
+        url = cluster.guest("shop")["url"]
+        self.assertEqual(cluster.admin(cluster.leader(), "PUT", "/v1/guests/shop/drain").status, 204)
+        wait_until("it says why", lambda: b"is being stopped" in request("GET", url).body)
+
     def test_a_repeated_roll_undoes_the_drain_of_the_first_and_not_the_operators(self):
         cluster = self.start(hosts=5, machines=5, archivers=0)
         for machine in ("m4", "m5"):

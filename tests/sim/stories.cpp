@@ -27,6 +27,7 @@
 #include "sim/noisy_neighbour.h"
 #include "sim/notifier_story.h"
 #include "sim/parking_story.h"
+#include "sim/pause_story.h"
 #include "sim/restores_story.h"
 #include "sim/rival_commands.h"
 #include "sim/rot_stories.h"
@@ -614,6 +615,7 @@ constexpr std::array kStories = {
     Story{"host-lost", 80, host_lost},
     Story{"no-spare-host", 20, no_spare_host},
     Story{"long-pause", 0, long_pause},
+    Story{"pause-as-clients-see-it", 0, pause_as_clients_see_it},
     Story{"outputs-go-on", 0, outputs_go_on},
     Story{"outputs-behind-a-result", 0, outputs_behind_a_result},
     Story{"restores-with-a-seat-down", 0, restores_with_a_seat_down},

@@ -13,7 +13,8 @@ namespace tercet {
 // would.
 bool may_change_on_retry(ByteView name);
 
-// Whether the key is a UUID of version 4 or 7, whose random bits no stranger can guess.
+// Whether the key is a UUID of version 4 or 7, whose random bits no stranger can guess. It may
+// follow a label that has no digits, such as "evt_".
 bool is_random_key(ByteView key);
 
 // Whether a header of that name, which is in lower case, has the value "true".

@@ -35,12 +35,12 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       gateways_(context, state_, health_, detector, repairs_),
       modules_(context, mirror, detector, chain_, state_, term),
       quotas_(context, mirror, chain_, state_, lasting_),
-      names_(context, mirror, chain_),
+      names_(context, mirror, chain_, state_, lasting_),
       quarantine_(context, {mirror, chain_, state_, health_, names_, actions_}),
       damaged_(mirror),
       shares_(context, mirror, chain_, state_, quotas_),
       stopper_(context, {detector, chain_, state_, gateways_, names_, shares_, actions_, archivers_,
-                         backups_, health_}),
+                         backups_, health_, stops_}),
       env_keys_(context, {detector, state_, modules_.courier()}),
       deadlines_(context, mirror, chain_, state_),
       kept_specs_(context, mirror, detector, state_, modules_),
@@ -190,6 +190,7 @@ void Leader::follow(const std::vector<Store::Item>& changes) {
     damaged_.on_changed(item);
     withdrawals_.follow(item);
     kept_.follow(item);
+    names_.follow(item.key);
     quotas_.follow(item);
     backups_.follow(item.key);
     if (by_a_leader.contains(item.modified)) continue;

@@ -59,6 +59,8 @@ class Rebuilder {
   // Hosts may join with the disks that they have.
   bool is_open() const { return open_until_.has_value(); }
   bool are_all_listed() const { return are_all_listed_; }
+  // The newest in any guest's sealed settings. Every node knew it before etcd was lost.
+  Format proven_format() const { return proven_format_; }
 
  private:
   struct Round {
@@ -100,6 +102,7 @@ class Rebuilder {
   std::optional<RealTime> open_until_;  // While etcd has keys::kRebuilding.
   RealTime under_way_until_ = RealTime::min();
   bool has_been_open_ = false;
+  Format proven_format_ = kOldestFormat;
   bool are_all_listed_;  // Whether etcd has keys::kAllListed.
 };
 

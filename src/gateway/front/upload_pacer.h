@@ -24,8 +24,8 @@ class UploadPacer {
   }
 
   // For a request that another gateway has read and passed on, `waited` after it arrived there.
-  // It has had its turn there and cannot wait here. So it goes ahead of those that can, and is
-  // refused only if too much is passed on.
+  // It has had its turn there, and takes memory while it waits here. So it goes ahead of those that
+  // are unread, unless too much is passed on: see gateway::UploadLines.
   bool admit_passed(const GuestSpec* guest, size_t bytes, Duration waited, RealTime now) {
     const std::lock_guard lock(mutex_);
     Line& line = line_of(guest);

@@ -1,4 +1,6 @@
 // The leak meter charges just the stalls that one host could have prevented.
+#include <gtest/gtest-spi.h>
+
 #include "common/base/format_rules.h"
 #include "stage.h"
 
@@ -83,6 +85,36 @@ TEST_F(OneHostsBits, OncePaidOffLetTwoSlowDisksMoveTheMedianAgainUnlessSlipsCome
     }
     world.scheduler.run_for(report().leak.value.debt);
   }
+}
+
+// The scenes of SlowDisks and TwoHostsAreSlow in tests/cluster, where the machine decides the debt.
+class AMinuteAfterSlowDisks : public Stage {
+ protected:
+  AMinuteAfterSlowDisks() { spec.timing.deadline = 45ms; }
+
+  // On average a sync takes five eighths of its pace.
+  void slow_disks_and_wait(Duration one, Duration other) {
+    const Duration usual = std::exchange(machines[0].process->loop.pace.log, one);
+    machines[1].process->loop.pace.log = other;
+    for (int count = 0; count < 2000; ++count, world.scheduler.run_for(5ms)) send();
+    machines[0].process->loop.pace.log = machines[1].process->loop.pace.log = usual;
+    for (int count = 0; count < 60; ++count, world.scheduler.run_for(1s)) send();
+  }
+};
+
+TEST_F(AMinuteAfterSlowDisks, AGuestIsBackOnRungZero) {
+  slow_disks_and_wait(96ms, 96ms);
+  EXPECT_EQ(report().rung, 0);
+}
+
+TEST_F(AMinuteAfterSlowDisks, OpenBugTheyMoveTheMedianAgain) {
+  bool always_moved = true;
+  for (int round = 0; round < 2; ++round) {
+    const uint64_t before = report().counters.late_medians;
+    slow_disks_and_wait(96ms, 192ms);
+    always_moved &= report().counters.late_medians > before;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(always_moved), "always_moved");
 }
 
 }  // namespace

@@ -161,6 +161,29 @@ TEST_F(KeysOfCallers, AKeyThatCanBeGuessedNeedsItsFirstSignature) {
   }
 }
 
+TEST_F(KeysOfCallers, AWebhookMayBeSignedAfreshIfItsKeyOrItsIdIsRandom) {
+  const std::string uuid = "9b1deb4d-3b7d-4bad-9bdd-2b0d7b3dcb6d";
+  const auto sign = [](const std::string& id, int attempt) {
+    return fmt::format("Webhook-Id: {0}\r\nWebhook-Timestamp: {1}\r\nWebhook-Signature: v1,{1}\r\n",
+                       id, attempt);
+  };
+  const auto is_replayed = [&](const std::string& key, const std::string& id) {
+    EXPECT_EQ(pay(key, sign(id, 1)).status, 200);
+    return pay(key, sign(id, 2)).replayed;
+  };
+  start(Format::kFifth);
+  EXPECT_TRUE(is_replayed("order-1", uuid));
+  EXPECT_EQ(pay("order-1", sign("0" + uuid.substr(1), 1)).status, 422);
+  EXPECT_EQ(pay("order-1").status, 422);
+  EXPECT_TRUE(is_replayed("evt_" + uuid, "1"));
+  EXPECT_FALSE(is_replayed("order-2", "2"));
+  EXPECT_EQ(pay("order-2", sign(uuid, 1)).status, 422);
+  EXPECT_FALSE(is_replayed("order-3-" + uuid, "3"));
+  spec.key_headers.value = {.ignored = {"Webhook-Id"}};
+  start(Format::kFifth);
+  EXPECT_FALSE(is_replayed("order-4", uuid));
+}
+
 TEST_F(KeysOfCallers, ASignatureIsNotComparedIfItIsIgnoredOrWasNotRecorded) {
   pay("old", "X-Signature: 1\r\n");
   driver.replica().raise_format(Format::kFifth);
