@@ -18,4 +18,4 @@ At first the file still reached 1,476 to 1,619 MiB in six runs at once. Versions
 
 ## Still open
 
-A version that a new replica is copying stays on its supplier's disk, so a ledger that is rewritten meanwhile can take twice its size there. Archivers have no such budget.
+For a ledger that is being copied meanwhile, see [that entry](copied-ledger-fills-its-supplier.md). Archivers have no such budget.

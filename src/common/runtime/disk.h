@@ -52,6 +52,8 @@ class Disk {
   virtual Result<> remove(const std::string& name) = 0;
   // Makes earlier creations, renames and removals durable.
   virtual Result<> sync_names() = 0;
+  // It takes no I/O, so the loop may call it.
+  virtual uint64_t free_bytes() { return UINT64_MAX; }
 };
 
 }  // namespace tercet

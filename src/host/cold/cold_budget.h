@@ -44,14 +44,19 @@ class ColdBudget {
     return now - *held_since_ < kLongestHold;
   }
 
+  // Whether the file must not outgrow its budget for the sake of a copy. It can write `room` more.
+  bool is_out_of_room(const Usage& usage, uint64_t room) const {
+    return is_full(usage) && room < 2 * margin();
+  }
+
  private:
   // A snapshot is agreed only by seats that have caught up, so all of them might wait for ever.
   static constexpr Duration kLongestHold = 5s;
 
   // A checkpoint writes out the cache, even while the guest waits.
+  uint64_t margin() const { return std::max<uint64_t>(ReplicaMemory::kColdCache, quota_ / 8); }
   bool is_full(const Usage& usage) const {
-    const uint64_t margin = std::max<uint64_t>(ReplicaMemory::kColdCache, quota_ / 8);
-    return is_tight(usage) && usage.used + margin > quota_ / 2 * 3;
+    return is_tight(usage) && usage.used + margin() > quota_ / 2 * 3;
   }
 
   uint64_t quota_ = 0;

@@ -23,6 +23,15 @@ void ColdShelf::drop_expired(RealTime now) {
   const bool is_tight = budget.is_tight(file->usage());
   std::erase_if(kept_for_seats_, [&](const Kept& kept) { return is_tight || kept.until <= now; });
   std::erase_if(kept_, [&](const auto& item) { return item.second.until <= now; });
+  if (!kept_.empty() && is_out_of_room()) kept_.clear();
+}
+
+bool ColdShelf::is_out_of_room() const {
+  const cold::PageFile::Usage usage = file->usage();
+  if (!budget.is_tight(usage)) return false;
+  const uint64_t free_in_file = file->size() - usage.used;
+  return budget.is_out_of_room(usage,
+                               free_in_file + std::min(free_on_disk(), UINT64_MAX - free_in_file));
 }
 
 void ColdShelf::make_room(RealTime now) {

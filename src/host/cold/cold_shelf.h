@@ -19,8 +19,11 @@ struct ColdShelf {
   void keep_until(const cold::SharedVersion& version, RealTime until);
   // A seat that is a snapshot or two behind may need the old ones, to mend its own.
   void keep_for_other_seats(const cold::SharedVersion& version, RealTime now);
-  // What is kept only for other seats expires as soon as the file is tight.
+  // What is kept only for other seats expires as soon as the file is tight, and the rest once it is
+  // out of room.
   void drop_expired(RealTime now);
+  // No old version may be kept for a copy then. The copy goes on from a later one.
+  bool is_out_of_room() const;
   // For a tight file. A collection is made due if any version has gone since the last call: the
   // scrubber, for one, may have held it during the collection that should have freed it.
   void make_room(RealTime now);
@@ -34,6 +37,7 @@ struct ColdShelf {
   cold::SharedVersion stored;   // The newest snapshot's. Null if that has no cold pages.
   cold::SharedVersion fetched;  // Whole or not, until it is stored or of no more use.
   ColdBudget budget;
+  std::function<uint64_t()> free_on_disk = [] { return UINT64_MAX; };
 
  private:
   struct Kept {

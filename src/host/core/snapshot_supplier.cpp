@@ -52,7 +52,8 @@ bool SnapshotSupplier::give_cold_pages(const SharedBytes& request) {
     cold_giver_.emplace(sources_.loop, link_, snapshots->cold().file,
                         std::bind_front(&TransferBudget::Share::spend, share));
   }
-  return cold_giver_->on_request(request, /*may_hold=*/is_named());
+  const bool may_hold = is_named() && !snapshots->cold().is_out_of_room();
+  return cold_giver_->on_request(request, may_hold);
 }
 
 // Only to a seat, which has the guest's state anyway.

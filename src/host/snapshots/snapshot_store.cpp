@@ -186,6 +186,7 @@ SnapshotStore::SnapshotStore(Loop& loop, Disk& disk, GuestId guest,
       guest_(guest),
       file_(std::move(file)),
       key_(std::move(key)) {
+  cold_.free_on_disk = std::bind_front(&Disk::free_bytes, &disk);
   if (file_) file_->keep_cold_pages_in(*cold_.file);
   reader_ = reader_of(file_.get());
   if (reader_) cold_.stored = reader_->cold();

@@ -300,6 +300,7 @@ Download::Download(Loop& loop, Network& network, TransferBudget& budget, Snapsho
       races_from_(loop.now() + 1s * ((1 << std::min(hints.fruitless, kMostDoublings)) - 1)),
       share_(budget),
       race_(loop.make_timer([this] { ask_another_if_due(); })) {
+  snapshots_.cold().budget.set_quota(std::max(most_cold_pages_of(spec), hints.cold_pages));
   share_.set_urgent(order_.is_urgent);
   TERCET_CHECK(!order_.suppliers.empty());
   ask_another_if_due();
@@ -376,6 +377,8 @@ void Download::finish(size_t track, SharedProgram program) {
 void Download::fetch_cold_pages(size_t track, const cold::PageHash& root) {
   Attempt& attempt = *attempts_[track];
   const auto pace = [this](size_t bytes) {
+    // The fetch keeps what it still needs of the version that it began with.
+    if (snapshots_.cold().is_out_of_room()) snapshots_.cold().fetched = nullptr;
     handler_.on_received(bytes);
     return share_.spend(bytes);
   };

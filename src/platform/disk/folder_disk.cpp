@@ -179,6 +179,11 @@ class FolderDisk final : public Disk {
     return names;
   }
 
+  uint64_t free_bytes() override {
+    std::error_code unknown;  // The size is then the highest there is.
+    return fs::space(path_, unknown).available;
+  }
+
   Result<std::unique_ptr<File>> open(const std::string& name) override {
     fs::path path = path_ / name;
     Descriptor file(::openat(folder_.get(), name.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));

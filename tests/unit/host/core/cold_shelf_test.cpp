@@ -32,6 +32,23 @@ TEST_F(ColdShelfTest, WhatIsKeptOnlyForOtherSeatsGoesWhenTheFileBecomesTight) {
   EXPECT_EQ(shelf.file->versions().size(), 1u);
 }
 
+TEST_F(ColdShelfTest, WhatIsKeptForACopyGoesOnlyIfBothTheFileAndItsDiskAreFull) {
+  uint64_t free = 0;
+  shelf.free_on_disk = [&] { return free; };
+  shelf.keep_until(write_version(), now + 1s);
+  const auto is_kept = [&] {
+    shelf.drop_expired(now);
+    return !shelf.file->versions().empty();
+  };
+  shelf.budget.set_quota(1 << 30);
+  EXPECT_TRUE(is_kept());
+  shelf.budget.set_quota(kPageSize);
+  free = 1 << 30;
+  EXPECT_TRUE(is_kept());
+  free = 100 << 20;
+  EXPECT_FALSE(is_kept());
+}
+
 TEST_F(ColdShelfTest, AVersionThatGoesMakesACollectionDue) {
   cold::SharedVersion version = write_version();
   shelf.make_room(now);
