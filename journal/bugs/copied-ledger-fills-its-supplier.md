@@ -10,11 +10,11 @@ Found by: a model that mended [the first half](rewritten-ledger-stops-all-its-ho
 
 **Mend.** If the file is near its budget and the disk is nearly full too, the supplier lets that version go, and gives only the pages that later versions share. The receiver keeps those, and goes on from a later snapshot.
 
-That alone moved the fault to the receiver, which reached 1,668 MiB on a disk that seemed to have 1,640: it kept the version that its fetch had begun with. Under the same rule it now lets that go.
+That alone moved the fault to the receiver, which reached 1,668 MiB on a disk that seemed to have 1,640: it kept the version that its fetch had begun with. Under the same rule it now lets that go. In two runs no file then passed 1,428 MiB.
 
 To let it go on any disk would keep the budget exactly. But a copy that is slower than the job would then never end, even with room to spare.
 
-**Test.** `ColdShelfTest.WhatIsKeptForACopyGoesOnlyIfBothTheFileAndItsDiskAreFull`. The scene on five hosts takes 40 s, and was run by hand.
+**Test.** `ColdShelfTest.WhatIsKeptForACopyGoesOnlyIfBothTheFileAndItsDiskAreFull`. The scene on five hosts takes 80 s, and was run by hand.
 
 **Cost.** On such a disk, a repair or an archiver's snapshot may not end until the job slows down. A receiver there that is given up amid a fetch may have to start anew.
 
