@@ -256,7 +256,11 @@ std::optional<Handover> review_paths(const Observation& seen, const Guest& guest
   const auto is_in_reach = [&](const Member& seat) {
     return !is_dead(seat) && !seen.health.is_path_broken(assignment.gateway, seat.host);
   };
-  if (can_save(assignment, is_in_reach)) {
+  // But if one of the others has restarted, a recovery needs the missed seat too.
+  const bool is_stuck_recovering = !assignment.fresh && guest.current_report() &&
+                                   guest.is(GuestState::kRecovering) &&
+                                   seen.now - guest.epoch_since >= timings::kRecoveryGrace;
+  if (can_save(assignment, is_in_reach) && !is_stuck_recovering) {
     const auto has_no_substitute = [&](const Member& seat) {
       if (!seen.health.is_path_broken(assignment.gateway, seat.host)) return false;
       if (assignment.learner)

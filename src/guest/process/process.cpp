@@ -155,6 +155,7 @@ bool Process::run(VirtualTime horizon, uint64_t limit) {
 
 bool Process::can_take_result(uint64_t call, size_t size, uint64_t wakes_at, size_t queued) const {
   if (context_.manages_last_room() && context_.reserve.awaits(call) &&
+      !context_.marks.last_room.is_carrier(call) &&
       !context_.marks.last_room.has_room_for_result(
           *context_.files, size, context_.reserve.blocks(context_.files->nodes()), wakes_at,
           queued))
@@ -178,13 +179,15 @@ void Process::wake(GuestEvent event) {
 
 void Process::tell_reserve_of(const GuestEvent& event) {
   files::StoreReserve& reserve = context_.reserve;
+  files::LastRoom& last_room = context_.marks.last_room;
   reserve.on_other_work();
+  last_room.on_waking();
   // A request may have the number of a call.
   const auto input = reserve.awaits(event.id) ? decode<Input>(event.input.view()) : std::nullopt;
   if (input && std::holds_alternative<CallResult>(*input)) {
-    reserve.on_result_delivered(event.id);
-    if (context_.manages_last_room())
-      context_.marks.last_room.on_result(event.input.size(), uptime());
+    last_room.is_carrier(event.id) ? reserve.release(event.id)
+                                   : reserve.on_result_delivered(event.id);
+    if (context_.manages_last_room()) last_room.on_result(event.id, event.input.size(), uptime());
   }
   context_.apply_reserve();
 }
@@ -214,6 +217,7 @@ void Process::time_out() {
   TERCET_CHECK(phase() == Phase::kWaiting || phase() == Phase::kSleeping);
   if (!is_nonblocking_poll()) context_.marks.unmarked_work.on_waking();
   if (context_.keeps_reserve() && !is_nonblocking_poll()) {
+    context_.marks.last_room.set_in_timer(false);
     context_.reserve.on_other_work();
     context_.apply_reserve();
   }
