@@ -2,12 +2,21 @@
 
 import shutil
 
-from harness import fresh_key, request
+from harness import fresh_key, request, wait_until
 from open_bugs import demand, open_bug
-from shops import ShopTest
+from test_replaced_ledgers import ReplacementTest
 
 
-class Restores(ShopTest):
+class Restores(ReplacementTest):
+    @open_bug
+    def test_the_only_archiver_may_lose_its_disk_though_hosts_have_no_room_for_two_ledgers(self):
+        self.begin_replacement(archivers=1, disk_mib=20000)
+        self.end("a1")
+        shutil.rmtree(self.archive_of("a1"))
+        self.launch("a1")
+        wait_until("the restore has failed", lambda: "its restore has failed" in self.log_of("c1").read_text())
+        demand(self.cluster.guest("books")["id"] == self.original, "the ledger's pages are lost")
+
     @open_bug
     def test_a_copy_of_a_file_is_not_continued_on_another_cluster(self):
         file, key = self.start(hosts=3).folder / "backup", fresh_key()

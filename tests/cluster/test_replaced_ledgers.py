@@ -7,11 +7,11 @@ from ledgers import LARGE, PAYMENTS, LargeLedgerTest
 from sites import SiteTest
 
 
-class ReplacedLedgers(SiteTest, LargeLedgerTest):
-    def begin_replacement(self, archivers):
+class ReplacementTest(SiteTest, LargeLedgerTest):
+    def begin_replacement(self, archivers, disk_mib=100000):
         """Cuts the successor's source from the hosts while they fetch its pages, and returns that archiver."""
         cluster = self.start(hosts=3, archivers=archivers)
-        self.launch(*cluster.ids("h"), flags=["--disk-mib=100000", "--transfer-mib=1"])
+        self.launch(*cluster.ids("h"), flags=[f"--disk-mib={disk_mib}", "--transfer-mib=1"])
         self.open_ledger(*LARGE)
         self.await_archived()
         self.original, self.pages = cluster.guest("books")["id"], self.pages_on("h1")
@@ -25,6 +25,8 @@ class ReplacedLedgers(SiteTest, LargeLedgerTest):
         cluster.admin(state.parent.name, "PUT", "/v1/fault", {"cut_in": True, "cut_out": True, "peers": cluster.ids("h")})
         return state.parent.name
 
+
+class ReplacedLedgers(ReplacementTest):
     def assertOriginalServes(self):
         wait_until("the original is back", lambda: self.cluster.guest("books")["id"] == self.original)
         self.check_ledger(PAYMENTS)
