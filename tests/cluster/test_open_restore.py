@@ -27,3 +27,18 @@ class Restores(ReplacementTest):
         if self.start(hosts=3).run("restore", "shop", file, "--continue", check=False).returncode == 0:
             request("POST", self.cluster.guest("shop")["url"] + "/charge", {"card": 1, "amount": 5}, key)
         demand(self.bank.arrivals == [1], f"the card was charged {len(self.bank.arrivals)} times")
+
+    @open_bug
+    def test_a_stopped_guest_that_one_archiver_never_saw_outlasts_anothers_disk(self):
+        cluster = self.start(hosts=3, archivers=3)
+        self.end("a3")
+        cluster.deploy("till")
+        self.assertEqual(self.pay(), 1)
+        cluster.run("stop", "till", "--yes")
+        self.end("a2")
+        shutil.rmtree(self.archive_of("a2"))
+        self.launch("a2", "a3")
+        wait_until("both have fetched it", lambda: all(
+            "fetched the stopped guest" in self.log_of(each).read_text() for each in ("a2", "a3")))
+        restored = self.restore()
+        demand(restored.returncode == 0, restored.stderr)
