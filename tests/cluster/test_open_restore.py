@@ -2,12 +2,21 @@
 
 import shutil
 
-from harness import fresh_key, request
+from harness import fresh_key, request, wait_until
 from open_bugs import demand, open_bug
-from shops import ShopTest
+from test_replaced_ledgers import ReplacementTest
 
 
-class Restores(ShopTest):
+class Restores(ReplacementTest):
+    @open_bug
+    def test_the_only_archiver_may_lose_its_disk_though_hosts_have_no_room_for_two_ledgers(self):
+        self.begin_replacement(archivers=1, disk_mib=20000)
+        self.end("a1")
+        shutil.rmtree(self.archive_of("a1"))
+        self.launch("a1")
+        wait_until("the restore has failed", lambda: "its restore has failed" in self.log_of("c1").read_text())
+        demand(self.cluster.guest("books")["id"] == self.original, "the ledger's pages are lost")
+
     @open_bug
     def test_a_copy_of_a_file_is_not_continued_on_another_cluster(self):
         file, key = self.start(hosts=3).folder / "backup", fresh_key()
@@ -18,3 +27,18 @@ class Restores(ShopTest):
         if self.start(hosts=3).run("restore", "shop", file, "--continue", check=False).returncode == 0:
             request("POST", self.cluster.guest("shop")["url"] + "/charge", {"card": 1, "amount": 5}, key)
         demand(self.bank.arrivals == [1], f"the card was charged {len(self.bank.arrivals)} times")
+
+    @open_bug
+    def test_a_stopped_guest_that_one_archiver_never_saw_outlasts_anothers_disk(self):
+        cluster = self.start(hosts=3, archivers=3)
+        self.end("a3")
+        cluster.deploy("till")
+        self.assertEqual(self.pay(), 1)
+        cluster.run("stop", "till", "--yes")
+        self.end("a2")
+        shutil.rmtree(self.archive_of("a2"))
+        self.launch("a2", "a3")
+        wait_until("both have fetched it", lambda: all(
+            "fetched the stopped guest" in self.log_of(each).read_text() for each in ("a2", "a3")))
+        restored = self.restore()
+        demand(restored.returncode == 0, restored.stderr)
