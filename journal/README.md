@@ -48,6 +48,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [Following the tail](following-the-tail.md): the second copy's 4.4 ms, one disk's stalls, and what did not help.
 - [The meter, turned on](the-meter.md): its prices, its rate, and what it replaced.
 - [The meter on noisy machines](the-meter-on-noisy-machines.md): wide bands, a wait that follows the need, and two new attacks.
+- [Why three attacks still get a key](keys-by-crashes-and-starts.md): crashes, pauses and starts.
 - [Details of the schedule](details-of-the-schedule.md): reasons that its pages leave out.
 - [Leak trials before the meter](earlier-leak-trials.md): every sender and channel, on separate machines.
 - [A meter that only counts](a-meter-that-only-counts.md): what one host can have told a guest.

@@ -22,6 +22,7 @@ class OpenCalls {
     Limit nearly_full;  // Here they wait again, if the partner is slow but does not hang.
     Limit most;  // The rest is for the requests that have been taken, which may each need several.
     size_t requests;  // That may be open. Each of the `many` calls may have one waiting.
+    Limit waits_after_pauses{};  // From here, though no request awaits the calls.
   };
   static constexpr size_t kMaxCalls = CallSettings::kMostOpenCalls;
   static constexpr Limit kHighestLimit{kMaxCalls, 64 << 20};
@@ -30,6 +31,7 @@ class OpenCalls {
   // No guest's `requests` is lower, so a step that has fewer open need not work its limits out.
   static constexpr size_t kLeastRequestLimit = 8192;
   static_assert(kLeastRequestLimit <= CallSettings::kUsualOpenCalls / 3);
+  static constexpr format_rules::Rule spares_room_after_pauses{Format::kFifth};
 
   static Limits limits_of(const GuestSpec& spec) {
     constexpr Limit kOfFormat3{256, 4 << 20};
@@ -41,10 +43,12 @@ class OpenCalls {
         std::min<size_t>({spec.calls.value.open_calls, affordable,
                           spec.listen ? ServerLimits::of(spec).calls() : SIZE_MAX});
     const size_t bytes = std::clamp<size_t>(calls << 10, 16 << 20, kHighestLimit.bytes);
+    const size_t quarters = spares_room_after_pauses(spec.format) ? 3 : 0;
     return {{calls / 4, bytes / 4},
             {calls / 4 * 3, bytes / 4 * 3},
             {calls, bytes},
-            std::max<size_t>(calls, CallSettings::kUsualOpenCalls) / 3};
+            std::max<size_t>(calls, CallSettings::kUsualOpenCalls) / 3,
+            {calls / 4 * quarters, bytes / 4 * quarters}};
   }
 
   OpenCalls() = default;

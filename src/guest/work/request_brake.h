@@ -67,8 +67,10 @@ class RequestBrake {
     if (!now.calls.reaches(now.limits.many) || !now.calls.is_open(call_of_request_)) return kNoWait;
     if (now.open_requests > 0 && now.oldest_input <= std::max(now.paused_until, recalled_at_))
       return kNever;
-    const VirtualTime usual =
-        std::max(typical_old(now.calls, now.limits.many).at, now.paused_until) + kPatience;
+    VirtualTime usual = typical_old(now.calls, now.limits.many).at + kPatience;
+    // Calls that no request awaits must not stop a guest after each pause while it has room.
+    if (now.open_requests > 0 || now.calls.reaches(now.limits.waits_after_pauses))
+      usual = std::max(usual, now.paused_until + kPatience);
     if (now.open_requests == 0 || !now.calls.reaches(now.limits.nearly_full)) return usual;
     return std::max(usual, std::max(answered_at_, now.paused_until) + kHungAfter);
   }

@@ -211,6 +211,19 @@ TEST(RequestBrake, DoesNotLetAHungPartnerStopTheWholeGuest) {
   EXPECT_EQ(driver.log(), "");
 }
 
+TEST(RequestBrake, WaitsAgainAfterAPauseForCallsThatNobodyAwaitsOnlyIfNearlyFull) {
+  for (const int calls : {600, 900}) {
+    GuestSpec spec = spec_for_pauses();
+    spec.format = Format::kFifth;
+    Driver driver("puppet", spec);
+    driver.ask({fmt::format("/call/{}", calls), "http://a/"});
+    driver.run_for(2s);
+    run_held(driver, 2s);
+    const VirtualTime sent = driver.now();
+    EXPECT_EQ(driver.ask({"/count"}).at - sent > 1ms, calls == 900);
+  }
+}
+
 TEST(RequestBrake, GivesNoOpenRequestUpWhileAResultMayAnswerIt) {
   Driver driver("puppet", spec_for_pauses());
   driver.ask({"/call/2", "http://a/"});
