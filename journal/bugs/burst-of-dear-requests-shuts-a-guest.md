@@ -8,6 +8,12 @@ Found by: a model's outside check of overload.
 
 **Cause.** They were priced as the guest's usual ones, and all were sealed before a queue had stood.
 
-**Still open.** A mend was tried and undone. After a dear reply, it left new requests unsealed while those behind it would take 4 s at the mean price since. That cut the outage from over 60 s to 22 s. But a gateway cannot tell a request that is queued from one that awaits a bank, so one report ahead of many payouts shut an idle guest (`report-before-payouts-shuts-an-idle-guest`, which a model's test of the mend found). A mend needs the replicas' count of untaken requests, sooner than their samples give it.
+**A first mend** was undone. After a dear reply, it left new requests unsealed while those behind it would take 4 s at the mean price since. That cut the outage from over 60 s to 22 s. But a gateway cannot tell a request that is queued from one that awaits a bank, so one report ahead of many payouts shut an idle guest (`report-before-payouts-shuts-an-idle-guest`, which a model's test of the mend found).
 
-**Test.** `DearGuest.OpenBugIsGivenOnlyAFewOfItsFirstBurst`, which is expected to fail.
+**Mend.** The replicas' [notice of long work](few-reports-slow-a-guest-for-an-hour.md) names the last input that the guest has taken. `DearQueue` bounds what is sealed behind that. The script now has 171 admitted, and no payment for 9 s. The idle guest refuses nothing.
+
+**Test.** `DearGuest.IsGivenOnlyWhatComesBeforeItsFirstRequestHasProvedDear`
+
+**Cost.** Requests that come behind a long queue and a long computation are sealed some ticks later.
+
+**Still open.** What comes within about 50 ms is sealed before any notice. `DearGuest.OpenBugIsGivenOnlyAFewOfItsFirstBurst` is expected to fail.

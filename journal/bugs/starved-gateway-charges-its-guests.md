@@ -14,7 +14,7 @@ Found by: a model's outside check of overload.
 | The gateway gave up reading with links unread. It now gives up only on clients. | 58 to 75 |
 | A late gateway set its timer for a later step, and took all outputs from before that for latecomers, though it had never judged them. That was 123 of 173 charged tries. | 40 to 60 |
 | It judged steps whose decisions it had yet to send. After a stall of 32 ms it now lets a tick pass, and then a deadline. | 19 to 41 |
-| Its entries left after the hosts' grace, and made late medians: two thirds of the rest. The grace is now long for 2 s after a stall. | 25 to 50, with a simulation on the same cores |
+| Its entries left after the hosts' grace, and made late medians: two thirds of the rest. The grace is now long for 2 s after a stall, if that follows another. | 25 to 50, with a simulation on the same cores |
 
 The first was the cause that had been named, and gained the least.
 

@@ -74,6 +74,8 @@ constexpr Rule redelivers_results{Format::kFourth};
 
 // Entries and specs carry the debt of the LeakMeter.
 constexpr Rule logs_leak_debt{Format::kFourth};
+// In format 5 replicas also tell the schedule of long computations: see long_work.h.
+constexpr Rule reports_long_work{Format::kFifth};
 // Nodes tell the controllers of hosts that they cannot reach, and of a leader that answers late.
 constexpr Rule reports_broken_paths{Format::kFourth};
 // An input has a CallerIdentity, former tokens are in the key table, and a spec has KeyHeaders.

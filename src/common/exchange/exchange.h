@@ -213,6 +213,7 @@ enum class OutputKind : uint8_t {
   kLargeBodyNotice,
   // Only on the way from a seat to the vote: see protocol/core/output_pieces.h.
   kPiece,
+  kLongWork,  // `id` is its time in nanoseconds; `payload` is a LongWork. From format 5 on.
 };
 
 // The reason of a halt that is no failure.

@@ -30,6 +30,8 @@ constexpr Duration kEntryBesideCalls = 1s;
 constexpr Duration kQuietAfterReview = 1s;
 // A claim may wait 2 s for its link.
 constexpr Duration kTimeForClaims = 2500ms;
+// The queue behind one such computation is no overload, and no cut would shorten it.
+constexpr Duration kWorkLikeAStall = 512ms;
 constexpr size_t kBulkBytes = 64 << 10;
 
 // Whatever the hosts have to do with a refusal, its words are the same.
@@ -55,6 +57,10 @@ constexpr ByteView kContinuedElsewhere = "it has been restored from the archive,
 ByteView tell_client(protocol::Congestion why) {
   using enum protocol::Congestion;
   return why == kBacklog || why == kUnread ? explain(why) : kNotNow;
+}
+
+LongWork long_work_in(const Output& notice) {
+  return decode<LongWork>(notice.payload.view()).value_or(LongWork{});
 }
 
 bool is_planned_move(const Assignment& assignment) {
@@ -329,9 +335,19 @@ bool GuestFrontend::takes_results(RealTime now) const {
          (why == protocol::Congestion::kLogFull && sequencer_.has_parked());
 }
 
+// It is always a tick, since finer times of arrival show how soon the gateway has read.
+RealTime GuestFrontend::seals_arrivals_before(RealTime tick) const {
+  const std::optional<size_t> room = dear_queue_.room(tick);
+  if (!room) [[likely]]
+    return tick;
+  if (*room == 0) return RealTime::min();
+  return round_up(std::min(tick - 1ns, pending_.arrival_of(*room)) + 1ns, spec_.timing.tick);
+}
+
 bool GuestFrontend::has_inputs_for(RealTime tick) const {
-  return (!holds_requests() && pending_.has_inputs_for(tick)) || has_dismissals() ||
-         tokens_.has_news() || (calls_.has_results_for(tick) && takes_results(tick)) ||
+  return (!holds_requests() && pending_.has_inputs_for(seals_arrivals_before(tick))) ||
+         has_dismissals() || tokens_.has_news() ||
+         (calls_.has_results_for(tick) && takes_results(tick)) ||
          piece_source(tick) != PieceSource::kNone;
 }
 
@@ -379,14 +395,17 @@ void GuestFrontend::seal(RealTime now) {
   usage_.count_results(results.inputs);
   // While it quiesces, those who are already in may be waiting for these results.
   const bool had_token_news = tokens_.has_news();
-  if (holds_requests() || had_token_news) pending_.hold_back();
+  const RealTime arrived_before = seals_arrivals_before(tick);
+  if (holds_requests() || had_token_news || arrived_before == RealTime::min()) pending_.hold_back();
   const bool has_results = results.count > 0 || !calls_answered_in(piece).empty();
   results.count += tokens_.take(results.inputs);
   if (halt_voted_) results.count += pending_.take_dismissals(results.inputs);
-  auto batch = pending_.take_batch(tick, results.inputs, results.count, piece);
+  auto batch = pending_.take_batch(tick, results.inputs, results.count, piece, arrived_before);
+  const size_t requests = batch.count - results.count;
   const protocol::Entry& entry = sequencer_.seal(std::move(batch), now);
   if (had_token_news) tokens_.on_news_sealed(entry.index);
   pending_.sealed_as(entry, now);
+  dear_queue_.on_sealed(entry.index, entry.anchor, requests);
   // A continuation that lacks a result must tell its guest that the outcome is unknown.
   if (has_results) archive_.hurry(entry.index);
   if (has_results) quiet_at_.reset();
@@ -562,6 +581,8 @@ bool GuestFrontend::awaits(OutputKind kind, uint64_t id) const {
       return fill_.awaits(id);
     case OutputKind::kLargeBodyNotice:
       return id > voted_notice_;
+    case OutputKind::kLongWork:
+      return id > voted_long_work_ && !sequencer_.is_inherited(VirtualTime(Duration(id)));
     case OutputKind::kPiece:
       break;
   }
@@ -603,6 +624,11 @@ void GuestFrontend::on_voted(Output output) {
       if (protocol::Schedule* schedule = sequencer_.schedule())
         schedule->on_large_body(output.at, decode<bool>(output.payload).value_or(false));
       break;
+    case OutputKind::kLongWork:
+      voted_long_work_ = output.id;
+      if (protocol::Schedule* schedule = sequencer_.schedule())
+        schedule->on_long_work(output.at, long_work_in(output));
+      break;
     case OutputKind::kPiece:
       return;
   }
@@ -622,6 +648,7 @@ void GuestFrontend::release(const Output& output, RealTime leave_at) {
   }
   switch (output.kind) {
     case OutputKind::kReply:
+      dear_queue_.on_reply(output.id);
       return hold() == Hold::kStopping ? review_.hold_reply(output) : reply(output, leave_at);
     case OutputKind::kCall:
       usage_.count_call();
@@ -630,6 +657,13 @@ void GuestFrontend::release(const Output& output, RealTime leave_at) {
       return log_.on_released(output, leave_at);
     case OutputKind::kFill:
       return fill_.on_released(output);
+    case OutputKind::kLongWork: {
+      const LongWork work = long_work_in(output);
+      protocol::Schedule* schedule = sequencer_.schedule();
+      if (schedule && work.so_far >= kWorkLikeAStall)
+        schedule->admission().on_stall(work.so_far, sequencer_.clock().anchor(leave_at));
+      return dear_queue_.on_long_work(output.at, work, leave_at);
+    }
     case OutputKind::kLargeBodyNotice:
     case OutputKind::kPiece:
       return;

@@ -19,6 +19,7 @@
 #include "gateway/core/planned_move.h"
 #include "gateway/core/reported_fill.h"
 #include "gateway/core/token_log.h"
+#include "gateway/requests/dear_queue.h"
 #include "gateway/requests/pending_requests.h"
 #include "protocol/sequencer/sequencer.h"
 
@@ -131,6 +132,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void reply(const Output& output, RealTime leave_at);
   Duration take_work_of(const Output& reply, RealTime arrived);
   void acknowledge_before(VirtualTime anchor, RealTime leave_at);
+  RealTime seals_arrivals_before(RealTime tick) const;
   void end_upgrade(const Output& output);
   void adopt(const GuestSpec& spec);
   std::optional<RealTime> next_tick(std::optional<RealTime> for_egress, RealTime now);
@@ -148,6 +150,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   TokenBucket rate_limit_;
   UsageMeter usage_{loop_};
   PendingRequests pending_{spec_, usage_};
+  DearQueue dear_queue_;
   ClaimedReplies claims_;
   OutboundCalls calls_;
   CallReview review_;
@@ -170,6 +173,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   RealTime saved_at_;
 
   uint64_t voted_notice_ = 0;
+  uint64_t voted_long_work_ = 0;
   uint64_t voted_upgrade_ = 0;
   UpgradeOutcome upgrade_;  // Once released.
   VirtualTime upgraded_at_;

@@ -10,6 +10,7 @@ constexpr Duration kVoteReadingPatience = 2ms;
 constexpr unsigned kReadingTurns = 8;
 // A timer that fires this late shows that the gateway has stalled.
 constexpr Duration kStall = 32ms;
+constexpr Duration kStallsInARowWithin = 500ms;
 
 size_t weight_of(const Output& output) { return sizeof(Output) + output.payload.size(); }
 
@@ -151,7 +152,8 @@ void ScheduledEgress::on_timer() {
   const RealTime real_now = loop_.now();
   if (real_now - wakes_at_ >= kStall) {
     has_stalled_ = true;
-    schedule_.on_gateway_stalled(sequencer_.clock().anchor(real_now));
+    if (std::exchange(stalled_at_, real_now) > wakes_at_ - kStallsInARowWithin)
+      schedule_.on_gateway_stalled(sequencer_.clock().anchor(real_now));
   }
   // The step may have been postponed since the timer was set.
   if (real_now < instant_of(timer_set_for_.value())) return set_timer(*timer_set_for_);

@@ -75,6 +75,7 @@ class ScheduledEgress final : public Egress {
   VirtualTime unjudged_from_ = kNever;
   std::optional<Reading> reading_;
   RealTime wakes_at_;
+  RealTime stalled_at_ = RealTime::min();
   bool has_stalled_ = false;  // Since it last began to make up for that.
   std::optional<MakingUp> making_up_;
 

@@ -24,6 +24,8 @@ class Emitter {
   void emit(const Output& output) {
     emit(output.kind, output.id, output.at, output.payload.view());
   }
+  // The guest's clock and the digest stay as they are.
+  void emit_for_free(Output output) { outputs_->push_back(std::move(output)); }
   void tell_tenant(ByteView text, VirtualTime at) { emit(log_.add(text, at)); }
   // Returns the encoded Response, which lasts until the next reply.
   ByteView send(InputId id, const Response& response, VirtualTime at);

@@ -105,6 +105,7 @@ void Engine::reseed(const Digest& entropy) {
 void Engine::raise_format(Format format) {
   // No snapshot of that format has held the brake.
   if (!format_rules::holds_requests_near_limits(format_)) plain_.brake = {};
+  if (!format_rules::reports_long_work(format_)) plain_.long_work = {};
   if (!format_rules::restores_without_seeds(format_) &&
       format_rules::restores_without_seeds(format) && !format3_->has_inherited_work() &&
       (kept().empty() || !kept().first().stream.seed)) {
@@ -439,8 +440,14 @@ VirtualTime Engine::next_interruption() const {
 
 void Engine::run_guest(VirtualTime horizon, uint64_t limit) {
   ++runs_of_guest_;
-  const VirtualTime interruption = next_interruption();
+  if (format_rules::reports_long_work(format_)) {
+    if (auto notice = plain_.long_work.value.notice(process().now())) [[unlikely]]
+      emitter_.emit_for_free(std::move(*notice));
+  }
+  const VirtualTime interruption =
+      std::min(next_interruption(), plain_.long_work.value.notice_at());
   const bool has_stopped = supervisor_.run(std::min(horizon, interruption), limit);
+  if (process().phase() != Phase::kRunning) plain_.long_work.value.on_stopped();
   is_in_mid_step_ = !has_stopped && process().now() < interruption && !finishes_as_format3() &&
                     format_rules::ends_draining_on_time(format_);
   if (process().phase() == Phase::kRunning || finishes_as_format3()) return;
@@ -787,6 +794,7 @@ void Engine::take_input(VirtualTime now) {
   auto taken = inbox_.take();
   look_ahead();
   if (!taken) return;
+  plain_.long_work.value.on_input(taken->id);
   const auto* token = std::get_if<CheckedToken>(&taken->input);
   if (format3_ && batch_of(taken->id) != kImportedBatch && !token) format3_->note_new_input(now);
   // Requests are taken in their order, but a result may overtake those that are set aside.
@@ -999,6 +1007,8 @@ void Engine::log(ByteView text) {
 // could not be undone. So that request has the server to itself for a while.
 bool Engine::is_input_due() {
   constexpr Duration kPatienceWithASuspect = 2s;
+  // Work in the background that makes way for requests must not have their replies wait.
+  if (requests().size() == 0) plain_.long_work.value.on_look_for_input(process().stopped_at());
   if (supervisor_.is_old_programs_turn()) return false;
   std::optional<VirtualTime> oldest;
   if (!is_closed()) {

@@ -13,6 +13,7 @@
 #include "guest/work/inbox.h"
 #include "guest/work/kept_requests.h"
 #include "guest/work/large_body_notices.h"
+#include "guest/work/long_work_clock.h"
 #include "guest/work/open_calls.h"
 #include "guest/work/open_requests.h"
 #include "guest/work/outbox_sender.h"
@@ -69,6 +70,7 @@ struct EngineState {
     Since<Format::kFourth, VirtualTime> calls_paid_until;  // See cost::kCall.
     // How often an upgrade has gone on to wait for calls that followed those that it had awaited.
     Since<Format::kFifth, uint8_t> links_awaited;
+    Since<Format::kFifth, LongWorkClock> long_work;
 
     Plain without_calls() const {
       Plain rest = *this;
@@ -79,7 +81,7 @@ struct EngineState {
     TERCET_FIELDS(calls, owed, crashed, has_orphans, orphaned_calls, calls_before_upgrade, refusal,
                   resumed_at, log, allowance, halt, upgrade_ended, deliveries, outputs, crashes,
                   held_clock, brake, notices, agenda, last_left_request, calls_paid_until,
-                  links_awaited)
+                  links_awaited, long_work)
   };
 
   Format format = kOldestFormat;

@@ -21,7 +21,7 @@ class OpenCalls {
     Limit many;         // Here requests begin to wait: see RequestBrake.
     Limit nearly_full;  // Here they wait again, if the partner is slow but does not hang.
     Limit most;  // The rest is for the requests that have been taken, which may each need several.
-    size_t requests;  // That may be open. Each of the `many` calls may have one waiting.
+    size_t requests;             // That may be open. Each of the `many` calls may have one waiting.
     Limit waits_after_pauses{};  // From here, though no request awaits the calls.
   };
   static constexpr size_t kMaxCalls = CallSettings::kMostOpenCalls;

@@ -83,6 +83,21 @@ void ReleaseGate::make_time_for_long_work(VirtualTime due, VirtualTime now) {
   }
 }
 
+// The guest may have begun its next computation within the wait. So it comes down a rung at a time,
+// and meets that one's notices before it meets the hosts' lag.
+Rung ReleaseGate::rung_for_work(VirtualTime now) const {
+  Rung rung = 0;
+  for (Hold hold : {for_longest_work_, for_latest_work_}) {
+    while (hold.rung > 0 && now >= hold.until) hold = one_rung_down(hold);
+    rung = std::max(rung, hold.rung);
+  }
+  return rung;
+}
+
+ReleaseGate::Hold ReleaseGate::one_rung_down(const Hold& hold) const {
+  return {hold.rung - 1, hold.until + 2 * timing_.tick};
+}
+
 // It goes by the slips, the charges and the guest's notices, so it tells nothing more.
 void ReleaseGate::learn_from_charge(const Slip& slip, VirtualTime now) {
   const VirtualTime due = due_before(now, slip.rung);
@@ -190,10 +205,14 @@ std::optional<VirtualTime> ReleaseGate::next_try(VirtualTime now,
     return std::min(step + wait_on(timing_, hold.rung_at(now)), std::max(step, hold.until));
   };
   const Hold for_debt = meter_ ? Hold{meter_->rung(now), meter_->keeps_rung_until(now)} : Hold{};
+  VirtualTime for_work = step;
+  for (Hold hold : {for_longest_work_, for_latest_work_}) {
+    for (; hold.rung > 0; hold = one_rung_down(hold))
+      for_work = std::max(for_work, due_under(hold));
+  }
   return std::max({due_under(hold_), due_under(floor_), due_under(for_queue_),
-                   due_under(for_large_body_), due_under(for_long_output_),
-                   due_under(for_longest_work_), due_under(for_latest_work_), due_under(lasting_),
-                   due_under(for_debt)});
+                   due_under(for_large_body_), due_under(for_long_output_), for_work,
+                   due_under(lasting_), due_under(for_debt)});
 }
 
 }  // namespace tercet::protocol

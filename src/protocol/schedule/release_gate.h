@@ -125,9 +125,7 @@ class ReleaseGate {
                      for_large_body_.rung_at(now), for_long_output_.rung_at(now),
                      rung_for_work(now), lasting_.rung, meter_ ? meter_->rung(now) : 0});
   }
-  Rung rung_for_work(VirtualTime now) const {
-    return std::max(for_longest_work_.rung_at(now), for_latest_work_.rung_at(now));
-  }
+  Rung rung_for_work(VirtualTime now) const;
   const Hold& hold() const { return hold_; }
   // The holds that the guest has brought about by itself.
   std::array<Hold, 3> own_holds() const {
@@ -151,6 +149,7 @@ class ReleaseGate {
   VirtualTime due_before(VirtualTime now, Rung rung) const;
   void make_time_for_large_bodies(VirtualTime now);
   void make_time_for_long_work(VirtualTime due, VirtualTime now);
+  Hold one_rung_down(const Hold& hold) const;
   void learn_from_charge(const Slip& slip, VirtualTime now);
   void climb(VirtualTime now);
   void skip_rungs_below_the_meters(VirtualTime now);

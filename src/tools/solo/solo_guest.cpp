@@ -100,6 +100,7 @@ void SoloGuest::release(const Output& output) {
     case OutputKind::kUpgrade:
     case OutputKind::kFill:
     case OutputKind::kLargeBodyNotice:
+    case OutputKind::kLongWork:
     case OutputKind::kPiece:
       return;
     case OutputKind::kHalt:

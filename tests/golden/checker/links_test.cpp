@@ -116,6 +116,7 @@ TEST(Golden, TheNumbersOfEnumerators) {
   ADD(OutputKind::kFill);
   ADD(OutputKind::kLargeBodyNotice);
   ADD(OutputKind::kPiece);
+  ADD(OutputKind::kLongWork);
   ADD(Lifecycle::kStartingUp);
   ADD(Lifecycle::kReady);
   ADD(Lifecycle::kHalted);

@@ -63,6 +63,30 @@ TEST_F(FalseDebt, ALongStallOfTwoHostsIsOneRowOfCharges) {
   EXPECT_LE(last_stall, 9);
 }
 
+// Each request computes for 3 s. One host keeps up with the guest's clock, and two do not.
+class LongRequests : public FalseDebt {
+ protected:
+  LongRequests() {
+    spec.env = {"WORK=30000000"};
+    spec.mips = 10;
+  }
+};
+
+TEST_F(LongRequests, OnSlowHostsLeaveNoWaitHoweverManyCome) {
+  if (spec.format < Format::kFifth) GTEST_SKIP() << "needs the notices of format 5";
+  machines[1].process->loop.pace.guest_piece = 3000us;
+  machines[2].process->loop.pace.guest_piece = 3100us;
+  for (int request = 0; request < 10; ++request) {
+    EXPECT_LT(time_a_call(), 5500ms);
+    world.scheduler.run_for(500ms);
+    if (request % 2 == 0) continue;  // The next comes within the wait for this one.
+    world.scheduler.run_for(9500ms);
+    ASSERT_EQ(report().rung, 0u) << "after request " << request;
+  }
+  EXPECT_GT(bits(), 0);
+  EXPECT_LT(bits(), 16);
+}
+
 // Each batch needs a later entry for its decision, as it does once the seats' offers have run out.
 class StallingGateway : public FalseDebt {
  protected:

@@ -150,6 +150,12 @@ class DearGuest : public OverloadedHosts {
   void SetUp() override { Stage::SetUp(); }  // NOLINT(bugprone-parent-virtual-call)
 };
 
+TEST_F(DearGuest, IsGivenOnlyWhatComesBeforeItsFirstRequestHasProvedDear) {
+  if (spec.format < Format::kFifth) GTEST_SKIP() << "needs the notices of format 5";
+  world.scheduler.run_for(2s);
+  EXPECT_LE(1500 - offer(3000, 500ms).refused, 200u);
+}
+
 // An open bug, so the promise is expected to fail. This test fails once the bug is gone.
 TEST_F(DearGuest, OpenBugIsGivenOnlyAFewOfItsFirstBurst) {
   world.scheduler.run_for(2s);
