@@ -1,1 +1,1 @@
-tercet_library(tercet::cluster::records tercet::protocol::archive)
+tercet_library(absl::strings tercet::cluster::records tercet::protocol::archive)
