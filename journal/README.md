@@ -49,6 +49,8 @@ The code and every check of it were written and run by models. Where an entry sa
 - [The meter, turned on](the-meter.md): its prices, its rate, and what it replaced.
 - [The meter on noisy machines](the-meter-on-noisy-machines.md): wide bands, a wait that follows the need, and two new attacks.
 - [Why three attacks still get a key](keys-by-crashes-and-starts.md): crashes, pauses and starts.
+- [A vote on time before the state has come](a-vote-before-the-state.md): tried for large guests, and left out.
+- [One clock and a held call](one-clock-and-a-held-call.md): why a timer can still overtake a call.
 - [Details of the schedule](details-of-the-schedule.md): reasons that its pages leave out.
 - [Leak trials before the meter](earlier-leak-trials.md): every sender and channel, on separate machines.
 - [A meter that only counts](a-meter-that-only-counts.md): what one host can have told a guest.

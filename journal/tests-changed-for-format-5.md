@@ -22,8 +22,13 @@ A model that wrote none of these changes read every removed or changed line of `
 | `test_only_its_tenant_and_the_operator_may…` | Garbage under a ticket gets 403, and not 400. | Justified, as no ticket is unbound now. Slightly less strict: it still tells a good ticket from a foreign one, but no longer shows that an order which does not decode gets 400. |
 | `ClusterTest.close` | Partners answer their held calls before `tercet down`. | No assertion changed, and it spares a minute. But tests no longer end, in passing, with a stop amid open calls. |
 | Two overlaps of `teller-go` | Their lock is a channel, and not a mutex. | Their checks are the same, but **the workload changed so that they still pass**. With a mutex the program no longer overlaps, which is weaker than P94, and prevents a double charge. Two new tests demand both sides of that. |
-| K14's open test | It now needs a pause. | Justified: the idle case is mended. What is left is still expected to fail. |
+| K14's open test | It now needs a pause. | That was for a mend of the idle case, which was undone. A fourth model read it again: it still shows the bug, but **no test shows the idle case**, so a mend for pauses alone would pass. |
 | `…DoNotCostAHighRungAgainAfterStallsOfTwoHosts` | It is two tests. A plain one has its five stalls, and the open one has twelve. | The third model read this too. The plain one is **less strict** than the original: it waits for rung 0 between stalls, but does not demand it. So the original is not yet back. The open one keeps both demands. |
+| K49's open test | Its host ignores both gateways. Its old scene is a plain test. | The fourth model read this one and those below. The plain test is **less strict** than the old demand of service in 8 s: it allows 20 s for the move, and then waits for the reply. It still tells the mend's 3 s from 31, and now checks the ledger. The open one keeps the 8 s. |
+| `EndlessJob.HoldsUpNoUpgrade…` | Its job begins at the start, and not by a request. | **The workload changed so that it still passes.** An endless chain that a request began in C now holds an upgrade up to its limit. That is [by design](work-that-an-upgrade-cannot-see.md), and the changelog has it. The new test of that case has a chain of 20, and no endless one. |
+| The test of Go's `io.ReadAll` | It moved to `languages.servers`. It is new. | Better placed: by its author's word it fails without the mend only there. But it is **less strict**: it checks the length of 16 MiB of zeros, where it checked a checksum of varied bytes, and 513 bytes too. Pieces that were joined out of order would pass. |
+| `test_an_upgrade_waits_for_after_func…` | Its guest uses `tercet.Serve`, and not `http.Serve`. It is new. | Its author did not list this. Its checks are the same, but the workload changed, and no longer covers `http.Serve`. |
+| The open test of a large ledger's only archiver | `cluster.replaced_ledgers` demands the original with every payment, where it demanded that the restore succeed. | Right, since P105 promises that, and stricter about the books. But its hosts get room for two ledgers. The other case is still expected to fail. |
 
 Also, `promises.roll` started only from format 3. `promises.roll.from-format-4` now starts from 0.2.0.
 
@@ -87,6 +92,12 @@ Also, `promises.roll` started only from format 3. `promises.roll.from-format-4` 
 | `PublicNames`, `PublicResolver` | They ask for more names. | As strict: the limits grew, and each is still exceeded. |
 | `sim.rival-commands`, again | It no longer falls back on a file. | Stricter |
 | The open tests of K21, `AfterFunc` and a fifth call | They are plain tests. | Stricter. The last has ten chains of unmarked work, where it had one. |
+| `TheOwnerHoldsPassedBytesToTheGuestsAllowance` | The 429 must come between 9 and 11 s. | A fourth model read this one and those below. Stricter: P62 promises that wait. Still nothing may be submitted. |
+| `HasItsFourLinksHoweverManyCallsItsRequestMade` | Its guest has a ticker. | As strict. Without one, the count would no longer apply. |
+| `AClientThatAwaitsA202` | Deleted | It was new, and went with [its mend](bugs/a-202-hid-a-refused-key.md), which was undone. The bug is a known issue in full again. |
+| The open test of `FullDisks` | It is a plain test in `cluster.full_archivers`. | Stricter: a refused stop no longer passes, and it checks the payments. |
+| Three tests of a gateway that stays | They have five hosts, and a second guest that must be served. | Stricter |
+| `ArchiveBatches` | Its guest has the tested format, where it always had format 4. | As strict there. In format 3 it expects K138, which is a known issue. |
 
 ## Sentences that might weaken a promise
 
@@ -103,6 +114,15 @@ A model that wrote none of these compared each with 7e8ce1c3.
 | archive.md | An open call is sent again within 45 and ten minutes, not any hour | No weaker: that hour was a most. |
 | upgrades.md, archive.md | Calls that follow timeouts count as one chain. No old folder goes back after a lost etcd. | Both describe bugs, which stay known issues. |
 | archive.md | A guest comes back if S3 takes over 10 s to get its stop | Stronger than before, and still a known issue |
+| languages.md | Without the overlay, a program no longer "gives the same answers" | A fourth model read this one and those below, and each is now a known issue. **Weaker** than P125. |
+| upgrades.md | An exclusive program finishes first | **Weaker** than P94's "at once". It prevents a double charge. |
+| archive.md | An `--until` that fails five times gives the latest state. A large ledger's original is not kept where hosts lack the room. | **Weaker** than P105. The first used to hang, and the second was never kept. |
+| archive.md | An archiver counts as down for a tenant that has filled its room | **Weaker** than P103 for that tenant. It used to stop for all. |
+| schedule.md | After a charge, long computations wait until the debt is paid | **Weaker** than P16, though milder than the bug |
+| operations.md | If nobody takes them, guests with calls get no requests while a gateway stays | **Weaker** than P55. That gateway used to be gone by then. |
+| passing-on.md | 429 once 96 MiB wait, and at once for a sibling | **Weaker** than P62. All passed-on uploads used to get it at once. |
+| idempotency.md | A UUID after a label, or in `Webhook-Id`, excuses a signature | It widens the known breach of P36. |
+| placement.md | A guest with all seats in one zone of three takes no request | It keeps P30, by a refusal that 0.2.0 did not have. |
 
 ## Outside scripts that no longer pass
 

@@ -334,8 +334,12 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A key lets an upgrade empty a ledger](a-key-lets-an-upgrade-empty-a-ledger.md)
 - [A move forgot those who awaited the archive](a-move-forgot-those-who-awaited-the-archive.md)
 - [A rebuild did not wait for its witnesses](a-rebuild-did-not-wait-for-its-witnesses.md)
+- [A recovery waited 30 s for a seat that another gateway could reach](a-recovery-waited-for-an-unreachable-seat.md)
+- [A skip of the clock makes a server's crash final](a-skip-makes-a-crash-final.md)
+- [Clients were told of a review during a stop](a-stop-was-called-a-review.md)
 - [A storm of connections shut other clients out](a-storm-of-connections-shut-others-out.md)
 - [A ticket for one file opened all](a-ticket-for-one-file-opened-all.md)
+- [A guest's 500 is replayed to every attempt of a webhook](a-webhooks-500-is-replayed.md)
 - [Acquirer approves on a redirect](acquirer-approves-on-a-redirect.md)
 - [An order waited for a dead leader](an-order-waited-for-a-dead-leader.md)
 - [An answered webhook was sent again](answered-webhook-is-sent-again.md)
@@ -343,6 +347,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [With `--archive all`, saved requests got 504 and no 202](archived-guest-withholds-its-202s.md)
 - [An outage of archivers widens the loss of a site](archivers-outage-widens-a-sites-loss.md)
 - [Async timer pays again and again](async-timer-pays-again-and-again.md)
+- [Uploads behind a balancer got 429 at once](balanced-uploads-get-429-at-once.md)
 - [A bank that asked late got no certificate](bank-that-asks-late-gets-no-certificate.md)
 - [`tercet bench` kept its own storm of retries going](bench-keeps-its-own-storm-going.md)
 - [A broken link left an archive's rot unmended](broken-link-leaves-an-archives-rot-unmended.md)
@@ -358,6 +363,8 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [`--continue` took any backup of format 3](continue-takes-an-old-releases-hourly-backup.md)
 - [`--continue` took one file twice](continue-takes-one-file-twice.md)
 - [A continued fork was released amid a job](continued-fork-is-released-amid-a-job.md)
+- [A continued guest charged a cancelled order](continued-guest-charges-a-cancelled-order.md)
+- [A ledger that was being copied outgrew its supplier's disk](copied-ledger-fills-its-supplier.md)
 - [A crashed import exhausted the hosts' memory](crashed-import-exhausts-the-hosts.md)
 - [A damaged module doomed later guests](damaged-module-dooms-later-guests.md)
 - [Dead merchants' names failed the bank's calls](dead-merchants-names-fail-the-banks-calls.md)
@@ -373,10 +380,14 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A failed command shut a tenant out](failed-token-command-shuts-a-tenant-out.md)
 - [One timer or webhook blocked all others in a full store](failing-timer-blocks-the-purge.md)
 - [A fast client's repeat charged again after a restore](fast-clients-repeat-charges-after-a-restore.md)
+- [A few slow requests slowed a guest for an hour](few-reports-slow-a-guest-for-an-hour.md)
+- [A first token refused a passed-on caller](first-token-refuses-a-passed-on-caller.md)
 - [A damaged journal passed for a shorter one](flipped-bit-in-the-archive-charges-twice.md)
 - [A forced recovery dropped inputs that the gateway had (K2, K3)](forced-recovery-drops-inputs-that-a-gateway-has.md)
 - [A forced upgrade loses the calls of the new program's start](forced-rollback-loses-the-starts-calls.md)
+- [Open bugs that checks of the last mends found](found-in-the-last-mends.md)
 - [Four replicas lose payments with a zone](four-replicas-lose-payments-with-a-zone.md)
+- [A result with nothing to book opens the store's reserve](fraud-check-opens-the-stores-reserve.md)
 - [A full store refused the calls that would have emptied it](full-store-cannot-send-what-would-empty-it.md): still open.
 - [A nearly full store charged cards and did not book them](full-store-charges-and-does-not-book.md)
 - [A full store went on charging cards that it could not book](full-store-charges-without-end.md)
@@ -386,10 +397,13 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [Go flushes a reply inside a transaction](go-flushes-a-reply-inside-a-transaction.md)
 - [Go garbage fails every request](go-garbage-fails-every-request.md)
 - [Go ignored TZ](go-ignores-its-time-zone.md)
+- [Go's `io.ReadAll` runs out of memory on the largest body](go-read-all-runs-out-of-memory.md)
+- [Eight greedy requests drop other clients' accepted work](greedy-requests-drop-a-waiting-capture.md)
 - [Greedy requests dropped open payments](greedy-requests-drop-open-payments.md)
 - [guest-is-unarchived-while-one-archiver-is-lost](guest-is-unarchived-while-one-archiver-is-lost.md)
 - [A hanging merchant failed a bank's answers](hanging-merchant-fails-a-banks-answers.md)
 - [A held call charged a cancelled order](held-call-charges-a-cancelled-order.md)
+- [Held strangers reach a guarded program](held-strangers-reach-a-guarded-program.md)
 - [History misses files and answers](history-misses-files-and-answers.md)
 - [Hono redirected to the guest's name](hono-redirects-to-no-host.md)
 - [Javascript 500 keeps a payment](javascript-500-keeps-a-payment.md)
@@ -400,6 +414,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [One trouble of two hosts was charged many times](ladder-strands-a-guest.md)
 - [A large ledger never regained its fourth replica](large-ledger-never-regains-its-fourth-replica.md)
 - [A large result gave clients each other's replies](large-result-gives-clients-each-others-replies.md)
+- [The last gateway left calls behind](last-gateway-sends-calls-that-it-abandons.md)
 - [An archiver took its own copy in S3 for another's](late-put-stops-the-s3-copy.md)
 - [leaders-death-amid-replace-leaves-no-guest](leaders-death-amid-replace-leaves-no-guest.md)
 - [A learner asked the frozen host for its module](learner-asks-the-frozen-host-first.md)
@@ -413,6 +428,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A lower key limit crashed every host](lower-key-limit-crashes-every-host.md)
 - [A lower limit on calls spoiled the archive](lower-open-calls-spoils-the-archive.md)
 - [A lowered quota spoiled the archive](lowered-quota-spoils-the-archive.md)
+- [A lowered quota refused a replacement](lowered-quota-strands-a-tenants-move.md)
 - [`tercet machine` killed a gateway with an open payment](machine-kills-a-gateway-with-an-open-payment.md)
 - [Many moves wedged the leader](many-moves-wedge-the-leader.md)
 - [Many secrets made a guest unrestorable](many-secrets-make-a-guest-unrestorable.md)
@@ -454,13 +470,16 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A passed-on flood got its neighbour refused](passed-on-flood-refuses-its-neighbour.md)
 - [Pause crashes a scan](pause-crashes-a-scan.md)
 - [A pause timed out calls that were answered](pause-times-out-answered-calls.md)
+- [Pauses that are still too long](pauses-that-are-still-too-long.md)
 - [A planned move failed the requests at a slow bank](planned-move-fails-requests-at-a-slow-bank.md)
 - [A planned move lost approvals](planned-move-loses-approvals.md)
 - [A raised quota made a ledger unmountable](raised-quota-makes-a-ledger-unmountable.md)
+- [A rebuild freed a held name](rebuild-frees-a-held-name.md)
 - [A stale ledger served, though an archiver knew better](rebuild-takes-two-stale-replicas-for-current.md)
 - [Recipe books two orders as one](recipe-books-two-orders-as-one.md)
 - [A redirect to unescaped UTF-8 was garbled](redirect-garbles-an-accent.md)
 - [Four holes in the refill of stopped guests](refill-overwrites-a-sound-history.md)
+- [A rebuild that refused all guests blocked every restore](refused-rebuild-blocks-every-restore.md)
 - [An archiver's mark in etcd could fall](remounted-archivers-disk-passes-the-mark.md)
 - [refused-restore-halts-a-quarantined-guest](refused-restore-halts-a-quarantined-guest.md)
 - [refused-restore-halts-a-rebuilt-guest](refused-restore-halts-a-rebuilt-guest.md)
@@ -484,6 +503,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A returning controller deposed healthy gateways](returning-controller-deposes-healthy-gateways.md)
 - [Revocations that passed no guard](revocations-that-passed-no-guard.md)
 - [Revoke destroys a guest](revoke-destroys-a-guest.md)
+- [`revoke` gave up the only archiver that had a guest](revoke-gives-up-the-only-refilled-archiver.md)
 - [A revoked token outlived an overlap](revoked-token-outlives-an-overlap.md)
 - [A rewritten ledger stopped all its hosts](rewritten-ledger-stops-all-its-hosts.md)
 - [Roll charges open orders twice](roll-charges-open-orders-twice.md)
@@ -495,9 +515,11 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A restore from S3 brought a stopped guest back](s3-revives-a-stopped-guest-with-an-old-ledger.md)
 - [Seats in one zone confirmed inputs](seats-in-one-zone-confirmed-inputs.md)
 - [A second move lost open calls](second-move-loses-open-calls.md)
+- [A site's restore went wrong after several sites](second-new-site-loses-tenants-tokens.md)
 - [Setting under a table opens a guest](setting-under-a-table-opens-a-guest.md)
 - [A sibling saw its caller's host name in its URL](sibling-gets-its-callers-url.md)
 - [A sibling's reads evicted clients' replies](siblings-reads-evict-clients-replies.md)
+- [A signed webhook was booked, and given up with 422](signed-webhook-is-booked-and-given-up.md)
 - [A gateway that stopped dropped approvals and replies](sigterm-drops-approvals-that-nobody-has-asked-for.md)
 - [A stopping gateway dropped results that it had yet to hand over](sigterm-drops-results-not-yet-handed-over.md)
 - [A silent fourth seat stalled a move](silent-fourth-seat-stalls-a-move.md)
@@ -515,10 +537,12 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [Spare old controller charges twice](spare-old-controller-charges-twice.md)
 - [A starved gateway charged its guests](starved-gateway-charges-its-guests.md)
 - [The status and a roll took a broken etcd for whole](status-hides-a-dead-etcd.md)
+- [A gateway that stayed shut out guests without calls](staying-gateway-shuts-out-guests-without-calls.md)
 - [stop-after-a-rebuild-skips-the-archive](stop-after-a-rebuild-skips-the-archive.md)
 - [A second command spoilt the file of `stop --backup`](stop-backup-misses-payments.md)
 - [stop-of-a-quarantined-guest-has-no-fence](stop-of-a-quarantined-guest-has-no-fence.md)
 - [A stopping gateway dropped payments that it had passed on](stopping-gateway-drops-payments-it-passed-on.md)
+- [Requests that await a stored timer get 502](stored-timers-batch-gets-502.md)
 - [A flood of 401s had another tenant's passed-on payments refused](strangers-flood-refuses-a-passed-on-guest.md)
 - [A tenant was told to stop its guest](tenant-is-told-to-stop-its-guest.md)
 - [One tenant's builds filled every archiver](tenants-churn-fills-the-archivers.md)
