@@ -29,6 +29,8 @@ A model that wrote none of these changes read every removed or changed line of `
 | The test of Go's `io.ReadAll` | It moved to `languages.servers`. It is new. | Better placed: by its author's word it fails without the mend only there. But it is **less strict**: it checks the length of 16 MiB of zeros, where it checked a checksum of varied bytes, and 513 bytes too. Pieces that were joined out of order would pass. |
 | `test_an_upgrade_waits_for_after_func…` | Its guest uses `tercet.Serve`, and not `http.Serve`. It is new. | Its author did not list this. Its checks are the same, but the workload changed, and no longer covers `http.Serve`. |
 | The open test of a large ledger's only archiver | `cluster.replaced_ledgers` demands the original with every payment, where it demanded that the restore succeed. | Right, since P105 promises that, and stricter about the books. But its hosts get room for two ledgers. The other case is still expected to fail. |
+| The simulated key attacks | Their receiver rests every 6 ms. Seeds and limits are the same. | **The workload changed after `sim.key-through-two-hosts` failed**, and was tuned twice until it got its key. The direction is right: an attack that [the new wait](bugs/few-reports-slow-a-guest-for-an-hour.md) deafens would pass the bound's tests for nothing. But these receivers now avoid that wait, so **none attacks it**. The attack on real processes has no rests, and may be deaf. |
+| The `same-slips` stories | Of a notice of long work, only the time is compared. A small charge within such work now counts as a debt. | **Less strict**, and it followed failing runs. The first hides which input a notice names, though `DearQueue` refuses requests by that. By the second, comparisons can end sooner. That is consistent with the bound, since the charge is counted, but the same slips no longer suffice for the same outputs. |
 
 Also, `promises.roll` started only from format 3. `promises.roll.from-format-4` now starts from 0.2.0.
 
