@@ -9,7 +9,7 @@ from sites import SiteTest
 
 
 class HeldCalls(SiteTest):
-    def open_shop(self, *flags):
+    def open_canceller(self, *flags):
         self.charges = []
         bank = self.enterContext(Outside(lambda *call: self.charges.append(call)))
         return self.start(hosts=3, archivers=1).deploy(
@@ -20,7 +20,7 @@ class HeldCalls(SiteTest):
 
     @open_bug
     def test_no_order_is_cancelled_and_then_charged_after_a_slip(self):
-        url = self.open_shop("--slip-burst=0", "--slip-refill=1h")
+        url = self.open_canceller("--slip-burst=0", "--slip-refill=1h")
 
         def stall_two_hosts():
             self.cluster.send(signal.SIGSTOP, "h1", "h2")
@@ -39,7 +39,7 @@ class HeldCalls(SiteTest):
 
     @open_bug
     def test_a_request_that_sleeps_is_served_while_a_call_waits_for_the_archive(self):
-        url = self.open_shop("--reply-timeout=2s", "--env=PATIENCE_MS=60000")
+        url = self.open_canceller("--reply-timeout=2s", "--env=PATIENCE_MS=60000")
         self.await_archived()
         self.end("a1")
         self.cluster.insist("till", "POST", "/order", "0")
