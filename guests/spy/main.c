@@ -48,6 +48,16 @@ static void miss_cache(uint64_t loads) {
   cursor = at;
 }
 
+// The schedule makes time for a long computation, so a receiver that wants to be late breaks it up.
+static uint64_t rest_every;
+static void miss_cache_with_rests(uint64_t loads) {
+  for (; rest_every > 0 && loads > rest_every; loads -= rest_every) {
+    miss_cache(rest_every);
+    nanosleep(&(struct timespec){.tv_nsec = 1000}, NULL);
+  }
+  miss_cache(loads);
+}
+
 // Long straight code in a random order, so that the processor cannot predict the interpreter's
 // jumps. The instruction clock charges less than that costs. A compiler would simplify it.
 __attribute__((noinline)) static uint32_t run_shuffled(uint32_t value) {
@@ -139,7 +149,7 @@ static void serve(const tercet_event* event, int64_t now) {
   if (asks_for(event, "/note/", &number)) {
     if (number < note_capacity) notes[number] = calendar_since_first_note();
   } else if (asks_for(event, "/miss/", &number)) {
-    miss_cache(number);
+    miss_cache_with_rests(number);
     errand.padding = padding;
   } else if (asks_for(event, "/slow/", &number)) {
     while (number-- > 0) run_shuffled(number);
@@ -158,6 +168,7 @@ int main(void) {
   const uint64_t cycle_mib = setting("CYCLE_MIB", 0, 0, 1024);
   if (cycle_mib & (cycle_mib - 1)) give_up("CYCLE_MIB", " must be a power of two\n");
   if (cycle_mib > 0) lay_cycle((cycle_mib << 20) / kLineBytes);
+  rest_every = setting("REST_EVERY", 0, 0, UINT64_MAX);
   padding = setting("PADDING", 0, 0, kMaxPadding);
   note_capacity = setting("NOTES", 0, 0, 1 << 24);
   notes = calloc(note_capacity + 1, sizeof *notes);

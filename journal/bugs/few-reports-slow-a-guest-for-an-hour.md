@@ -19,6 +19,8 @@ And a report that began within the last one's wait still cost 8 bits, when that 
 | Slow the guest's clock | Its quick requests would be slowed too. |
 | Always wait | Guests on quick hosts would pay for nothing. |
 
+The wait made the tuned key attack deaf, which proves nothing. Its simulated receiver now breaks its work up, as an attacker would.
+
 **Tests.** `LongRequests.*`, `LongWork.*`
 
 **Cost.** For some minutes after such a charge, a request that computes for over 8 ms takes two or three times as long, and at most 2 s longer. So do those queued behind it. Further charges double that wait.

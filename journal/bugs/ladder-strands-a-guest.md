@@ -13,6 +13,8 @@ The looks share the positions of the question about congestion, so `leak_bound()
 
 **Tried.** Looks up to a debt of 75 bits took one of three seeds of `noisy-machines-briefly` to 91 bits, since chance can look like lasting trouble. With a limit of 54, the mean debt of 18 seeds is 70 bits, as it was. Their replies over 0.5 s went from 0.4 to 2.2%.
 
+A model's test of the mend found that a guest with one request a second met its trouble too late for it to count as lasting (`quiet-guest-stays-on-the-ladder`). It now has 4 s, if no output leaves meanwhile.
+
 **Tests.** `LastingTrouble.*`, `FalseDebt.*`, `GatewayFailures.DoNotCostAHighRungAgainAfterAFewStallsOfTwoHosts`
 
 **Still open.** Each separate stall of two hosts costs 7.5 bits or more, and that debt is true: while one is stalled, the other chooses whether the slip begins, and on which of 13 rungs it ends. A dozen still reach the top rung. To be prompt 10 s after each would allow over 1,000 bits an hour. `GatewayFailures.OpenBug*` shows it.

@@ -337,9 +337,12 @@ bool GuestFrontend::takes_results(RealTime now) const {
 
 // It is always a tick, since finer times of arrival show how soon the gateway has read.
 RealTime GuestFrontend::seals_arrivals_before(RealTime tick) const {
-  const std::optional<size_t> room = dear_queue_.room(tick);
-  if (!room) [[likely]]
+  if (voted_long_work_ == 0) [[likely]]
     return tick;
+  // Notices wait for the guest's rung, like all its outputs.
+  const Rung rung = schedule_ ? schedule_->rung(sequencer_.clock().anchor(tick)) : 0;
+  const auto room = dear_queue_.room(tick - wait_on(spec_.timing, rung));
+  if (!room) return tick;
   if (*room == 0) return RealTime::min();
   return round_up(std::min(tick - 1ns, pending_.arrival_of(*room)) + 1ns, spec_.timing.tick);
 }
@@ -662,7 +665,11 @@ void GuestFrontend::release(const Output& output, RealTime leave_at) {
       protocol::Schedule* schedule = sequencer_.schedule();
       if (schedule && work.so_far >= kWorkLikeAStall)
         schedule->admission().on_stall(work.so_far, sequencer_.clock().anchor(leave_at));
-      return dear_queue_.on_long_work(output.at, work, leave_at);
+      const RealTime on_rung_0 =
+          schedule ? sequencer_.clock().real_time(step_of_release(spec_.timing, output.at) +
+                                                  schedule->deadline())
+                   : leave_at;
+      return dear_queue_.on_long_work(output.at, work, on_rung_0);
     }
     case OutputKind::kLargeBodyNotice:
     case OutputKind::kPiece:

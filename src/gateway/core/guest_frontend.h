@@ -146,6 +146,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   std::vector<Member> members_;
 
   protocol::Sequencer sequencer_;
+  const protocol::Schedule* const schedule_ = sequencer_.schedule();  // Null if it has none.
   ArchiveFeed archive_;
   TokenBucket rate_limit_;
   UsageMeter usage_{loop_};

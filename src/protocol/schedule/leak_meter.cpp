@@ -25,9 +25,9 @@ void LeakMeter::on_answer(LeakQuestion question, size_t seats, VirtualTime now, 
   count_.half_bits += half_bits;
   is_waived_ = false;
   paid_at_ = std::max(paid_at_, now) + half_bits * kToPayOffHalfABit;
-  if (!owes_half_of_what_is_free(now)) return;  // So small a debt changes nothing.
+  if (!owes_half_of_what_is_free(now)) return;  // By itself, that changes nothing.
   if (owes_much(now)) TERCET_PROBE("meter: a debt lengthened the deadline");
-  if (tracer_) tracer_->trace(trace::RanIntoDebt{now, paid_at_});
+  trace_debt(now);
 }
 
 void LeakMeter::on_try(LeakQuestion question, size_t seats, VirtualTime now, Rung tried) {

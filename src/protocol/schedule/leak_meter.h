@@ -63,6 +63,10 @@ class LeakMeter {
   }
   // at least until this tick.
   VirtualTime keeps_rung_until(VirtualTime now) const;
+  // The debt is about to have an effect that can be seen.
+  void trace_debt(VirtualTime now) const {
+    if (tracer_) tracer_->trace(trace::RanIntoDebt{now, paid_at_});
+  }
   LeakCount count(VirtualTime now) const;
 
  private:

@@ -19,8 +19,10 @@ constexpr Duration kBetweenHoldsCutShort = 8s;
 constexpr Duration kHoldAfterAPause = 64ms;
 // For hosts that take five times as long as the guest's clock counts.
 constexpr int kMostWaitsPerWork = 4;
-// Of the end of the longest hold.
-constexpr Duration kLastingTroubleReturnsWithin = 512ms;
+// Of the end of the longest hold, unless an output has left in time after the first of these. A
+// quiet guest meets its trouble only with its next request.
+constexpr Duration kTroubleIsOverAfter = 512ms;
+constexpr Duration kLastingTroubleReturnsWithin = 4s;
 
 }  // namespace
 
@@ -63,6 +65,8 @@ VirtualTime ReleaseGate::advance(VirtualTime now, const Watermarks& watermarks) 
     return kNothing;
   }
   if (slip_) end_slip(now);
+  if (watermarks.oldest_held < due && now - kTroubleIsOverAfter > longest_hold_ends_)
+    longest_hold_ends_ = kNever;
   make_time_for_long_work(due, now);
   return due;
 }
@@ -79,7 +83,7 @@ void ReleaseGate::make_time_for_long_work(VirtualTime due, VirtualTime now) {
     // The second wait is for the requests that have queued up meanwhile.
     const VirtualTime until = works_until_ + 2 * (wait_on(timing_, rung) + timing_.tick);
     for_latest_work_ = {rung, round_up(until, timing_.tick)};
-    if (rung >= for_longest_work_.rung_at(now)) for_longest_work_ = for_latest_work_;
+    if (rung >= rung_for_work(now)) for_longest_work_ = for_latest_work_;
   }
 }
 
@@ -107,6 +111,7 @@ void ReleaseGate::learn_from_charge(const Slip& slip, VirtualTime now) {
     waits_per_work_ =
         now < allows_for_work_until_ ? std::min(2 * waits_per_work_, kMostWaitsPerWork) : 1;
     allows_for_work_until_ = meter_->paid_at();
+    meter_->trace_debt(now);
   } else if (kind_ == SlipKind::kLateStep && slip.began >= longest_hold_ends_ &&
              slip.began - longest_hold_ends_ <= kLastingTroubleReturnsWithin &&
              wait_on(timing_, slip.rung) <= 2 * stride(timing_)) {
