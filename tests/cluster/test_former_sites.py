@@ -62,3 +62,23 @@ class FormerSites(SiteTest):
         self.change_site(*cluster.ids("a"))
         cluster.run("restore", "--site")
         self.assertEqual(self.names(), [])
+
+    def test_a_guest_that_went_back_to_its_first_site_is_restored(self):
+        cluster = self.start(hosts=3, archivers=1)
+        cluster.deploy("till", "payments", "--archive=all")
+        self.assertEqual(self.pay(), 1)
+        self.end(*self.commands)
+        for part in ("hosts", "etcd", "controllers"):
+            shutil.copytree(cluster.folder / part, cluster.folder / f"first-{part}")
+        self.change_site("a1")
+        cluster.run("restore", "--site")
+        cluster.run("stop", "till", "--yes")
+        self.lose_site()
+        for part in ("hosts", "etcd", "controllers"):
+            (cluster.folder / f"first-{part}").rename(cluster.folder / part)
+        self.open_new_site("a1")
+        wait_until("the original has heard of its seal", lambda: cluster.guest("till")["state"] == "halted")
+        self.assertRestores(1, "--replace")
+        self.change_site("a1")
+        cluster.run("restore", "--site")
+        self.assertEqual(self.names(), ["till"])

@@ -41,6 +41,7 @@ class ReplacedLedgers(ReplacementTest):
     def test_the_only_archiver_may_lose_its_disk_while_all_nodes_restart(self):
         self.begin_replacement(archivers=1)
         nodes = [node for node in self.commands if node != "e1"]
+        self.assertRefused(self.cluster.run("stop", "books", "--yes", check=False), "the only copy")
         self.end(*nodes)
         shutil.rmtree(self.archive_of("a1"))
         self.launch(*nodes)

@@ -396,10 +396,17 @@ void ArchiveRestorer::fail(Job& job, const Refusal& why) {
 // The guest that has the name, if it has done nothing and the original is still there.
 const Guest* ArchiveRestorer::find_undoable(const Job& job) const {
   const Guest* listed = parts_.state.find(job.order.name);
-  return listed && listed->assignment().fresh &&
-                 parts_.state.all_set_aside().contains(job.order.name)
-             ? listed
-             : nullptr;
+  const auto original = parts_.state.all_set_aside().find(job.order.name);
+  if (!listed || !listed->assignment().fresh || original == parts_.state.all_set_aside().end())
+    return nullptr;
+  // A drain does not count its replicas, so a host that is draining may be retired at any time.
+  const placement::Fleet& fleet = parts_.state.fleet();
+  const std::vector<HostId> seats = original->second.assignment.seat_hosts();
+  const size_t present = std::ranges::count_if(seats, [&](const HostId& seat) {
+    const auto place = fleet.find(seat);
+    return place && fleet.host(*place).open;
+  });
+  return 2 * present > seats.size() ? listed : nullptr;
 }
 
 void ArchiveRestorer::undo(Job& job, const std::string& why) {

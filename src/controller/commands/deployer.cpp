@@ -447,8 +447,11 @@ void Deployer::place(const std::string& name) {
   if (!replaced) return seat(name);
   const GuestId id = replaced->id();
   placement::Fleet& fleet = state_.fleet();
+  const std::string lender = replaced->name();
   fleet.put(id, {});
+  state_.reserve_set_aside(lender, false);
   seat(name);
+  state_.reserve_set_aside(lender, true);
   if (const Guest* kept = state_.find(id)) fleet.put(id, footprint_of(*kept, fleet));
 }
 

@@ -56,6 +56,14 @@ void Stopper::release(GuestId id) {
 
 void Stopper::begin(const Guest& guest, Order order) {
   const bool is_forced = order.terms.is_forced;
+  if (!is_forced && !order.only_holds && guest.assignment().fresh &&
+      parts_.state.all_set_aside().contains(guest.name())) {
+    return order.done(
+        refuse(Refusal::Kind::kConflict,
+               "{} was not stopped, since the ledger that it replaces may be the only copy: try "
+               "again once the restore has ended. With --force both are deleted",
+               guest.name()));
+  }
   if (const auto held = held_.find(guest.id()); held != held_.end()) {
     if (held->second && !is_forced) return order.done(archive_is_behind(guest.name()));
     return order.only_holds ? order.done({}) : stop_held(guest, std::move(order));

@@ -51,13 +51,9 @@ std::vector<archive::SiteRecords> newest_copies(
     }
     std::move(progress).store_in(site);
     std::erase_if(site.guests, [&](const auto& guest) {
-      const auto took = [&](const auto& taker, const auto& giver) {
-        return marks.contains(
-            {taker.site, cluster::keys::taken_over(giver.site, guest.succession)});
-      };
-      // If an etcd was put back after a rebuild, each site has taken the guest from the other.
-      return std::ranges::any_of(sites, [&](const archive::SiteRecords& other) {
-        return took(other, site) && (&other < &site || !took(site, other));
+      // Only a later site's mark counts, since the guest may have gone back to this one.
+      return std::any_of(sites.data(), &site, [&](const archive::SiteRecords& later) {
+        return marks.contains({later.site, cluster::keys::taken_over(site.site, guest.succession)});
       });
     });
   }

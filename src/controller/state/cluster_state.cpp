@@ -437,6 +437,7 @@ void ClusterState::load_set_aside(const Store::Item& item) {
   if (!spec) return chain_.append({{item.key, std::nullopt}});
   record->spec = *spec;
   set_aside_[spec->name] = std::move(*record);
+  reserve_set_aside(spec->name, true);
 }
 
 void ClusterState::set_aside(GuestId id) {
@@ -456,6 +457,17 @@ void ClusterState::set_aside(GuestId id) {
   }
   chain_.append(std::move(writes));
   set_aside_[name] = std::move(record);
+  reserve_set_aside(name, true);
+}
+
+void ClusterState::reserve_set_aside(const std::string& name, bool is_reserved) {
+  const auto found = set_aside_.find(name);
+  if (found == set_aside_.end() || reserved_aside_.contains(name) == is_reserved) return;
+  if (reserved_aside_.erase(name) == 0) reserved_aside_.insert(name);
+  std::vector<placement::Place> places;
+  for (const HostId& host : hosts_of(&found->second)) places.push_back(fleet_.place_of(host));
+  fleet_.set_reserved(places, {.disk_mib = start_of(found->second.spec).demand.disk_mib},
+                      is_reserved);
 }
 
 bool ClusterState::is_set_aside(GuestId id) const {
@@ -464,6 +476,7 @@ bool ClusterState::is_set_aside(GuestId id) const {
 }
 
 void ClusterState::discard_set_aside(const std::string& name) {
+  reserve_set_aside(name, false);
   const auto found = set_aside_.extract(name);
   if (!found) return;
   const GuestRecord& record = found.mapped();
@@ -478,6 +491,7 @@ void ClusterState::discard_set_aside(const std::string& name) {
 const Guest& ClusterState::bring_back(const GuestRecord& successor) {
   const std::string& name = successor.spec.name;
   TERCET_CHECK(successor.assignment.fresh && set_aside_.contains(name));
+  reserve_set_aside(name, false);
   GuestRecord record = std::move(set_aside_.extract(name).mapped());
   record.spec.archive.value.succession = succession_of(successor.spec);
   record.spec.archive.value.generation = successor.spec.archive.value.generation;

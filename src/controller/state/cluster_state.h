@@ -113,6 +113,8 @@ class ClusterState {
   const Guest& bring_back(const cluster::GuestRecord& successor);
   const std::map<std::string, cluster::GuestRecord>& all_set_aside() const { return set_aside_; }
   bool is_set_aside(GuestId id) const;
+  // Its disk and its pairs of hosts are reserved, but for while they are lent to a successor.
+  void reserve_set_aside(const std::string& name, bool is_reserved);
   // For a host on which the guest is not placed.
   void write_tombstone(const HostId& host, const Tombstone& tombstone);
   // False if the report is out of date.
@@ -179,6 +181,7 @@ class ClusterState {
   std::set<GuestId> without_env_keys_;
   std::map<std::string, QuarantinedGuest> quarantined_;
   std::map<std::string, cluster::GuestRecord> set_aside_;
+  std::set<std::string> reserved_aside_;
   std::map<HostId, cluster::HostRecord> hosts_;
   std::set<HostId> draining_;
   std::set<HostId> rolled_;  // Their last drain was a roll's.
