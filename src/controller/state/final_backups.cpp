@@ -21,8 +21,11 @@ FinalBackups::FinalBackups(const cluster::Context& context, const cluster::Mirro
 
 void FinalBackups::follow(const std::string& key) {
   if (!key.starts_with(kRecentBackups)) return;
-  if (auto newest = context_.read<FinalBackupRecord>(lasting_.get(key)).if_sound())
-    by_state_[key.substr(key.rfind('/') + 1)] = std::move(*newest);
+  auto newest = context_.read<FinalBackupRecord>(lasting_.get(key)).if_sound();
+  if (!newest) return;
+  // A file that went to another tenant has a record under each.
+  FinalBackupRecord& known = by_state_[key.substr(key.rfind('/') + 1)];
+  if (known.successor.empty() || known.tenant == newest->tenant) known = std::move(*newest);
 }
 
 bool FinalBackups::has(const std::string& state, const std::optional<std::string>& tenant) const {
