@@ -10,7 +10,7 @@ Found by: a model's outside check of overload.
 
 **A first mend** was undone. After a dear reply, it left new requests unsealed while those behind it would take 4 s at the mean price since. That cut the outage from over 60 s to 22 s. But a gateway cannot tell a request that is queued from one that awaits a bank, so one report ahead of many payouts shut an idle guest (`report-before-payouts-shuts-an-idle-guest`, which a model's test of the mend found).
 
-**Mend.** The replicas' [notice of long work](few-reports-slow-a-guest-for-an-hour.md) names the last input that the guest has taken. `DearQueue` bounds what is sealed behind that. The script now has 171 admitted, and no payment for 9 s. The idle guest refuses nothing. At first the bound ran out by real time, so a slip or a higher rung let the burst in (`charged-guest-lets-a-dear-burst-in`, from a model's test of the mend). It now waits for the rung too.
+**Mend.** The replicas' [notice of long work](few-reports-slow-a-guest-for-an-hour.md) names the last input that the guest has taken. `DearQueue` bounds what is sealed behind that. One run of the script then had 171 admitted, and no payment for 9 s. The idle guest refuses nothing. At first the bound ran out by real time, so a slip or a higher rung let the burst in (`charged-guest-lets-a-dear-burst-in`, from a model's test of the mend). It now waits for the rung too.
 
 **Test.** `DearGuest.IsGivenOnlyWhatComesBeforeItsFirstRequestHasProvedDear`
 

@@ -21,6 +21,8 @@ And a report that began within the last one's wait still cost 8 bits, when that 
 
 The wait made the tuned key attack deaf, which proves nothing. Its simulated receiver now breaks its work up, as an attacker would.
 
+A model's test of the mend found that a planned move waited 0.5 s for such notices to leave (`long-work-notices-stall-a-move`). It now ignores them.
+
 **Tests.** `LongRequests.*`, `LongWork.*`
 
 **Cost.** For some minutes after such a charge, a request that computes for over 8 ms takes two or three times as long, and at most 2 s longer. So do those queued behind it. Further charges double that wait.

@@ -66,6 +66,12 @@ void ScheduledEgress::keep(Output output) {
   held_.insert(place, std::move(output));
 }
 
+// Nobody waits for a notice of long work, and a busy guest always has one here.
+bool ScheduledEgress::is_empty() const {
+  const auto is_notice = [](const Output& output) { return output.kind == OutputKind::kLongWork; };
+  return std::ranges::all_of(held_, is_notice) && unarchived_.empty() && calls_.empty();
+}
+
 void ScheduledEgress::on_sent(RealTime tick, RealTime now) {
   schedule_.timetable().on_sent(sequencer_.clock().anchor(tick), now - tick);
 }

@@ -22,7 +22,7 @@ class ScheduledEgress final : public Egress {
   void take(Output output) override;
   void on_sent(RealTime tick, RealTime now) override;
   std::optional<RealTime> poll() override;
-  bool is_empty() const override { return held_.empty() && unarchived_.empty() && calls_.empty(); }
+  bool is_empty() const override;
   bool needs_prompt_reads() const override { return false; }
 
  private:

@@ -118,6 +118,13 @@ TEST_F(EgressTest, DropsWholeStepsForAFixedTimeWhenItHoldsTooMuch) {
   EXPECT_EQ(slips(), 1u);
 }
 
+TEST_F(EgressTest, KeepsNoMoveWaitingForANoticeOfLongWork) {
+  hold(0ms, 1, OutputKind::kLongWork);
+  EXPECT_TRUE(egress.is_empty());
+  hold(1ms);
+  EXPECT_FALSE(egress.is_empty());
+}
+
 TEST_F(EgressTest, BoundsLogLinesToo) {
   for (int step = 0; step < 20; ++step) hold(step * 5ms, large.size(), OutputKind::kLog);
   world.scheduler.run_for(2s);
