@@ -114,7 +114,13 @@ TERCET_IMPORT(mark_exclusive) void tercet_mark_exclusive(bool is_exclusive);
 
 // For a language's runtime: whether a task that a request or a timer began has yet to end. An
 // upgrade waits for that too. After TERCET_ASK_ME, each TERCET_WORK_QUERY needs a new report.
-typedef enum { TERCET_NO_WORK, TERCET_SOME_WORK, TERCET_ASK_ME } tercet_work_report;
+// Distant work is due in over two minutes, so a guest whose memory stays full does not await it.
+typedef enum {
+  TERCET_NO_WORK,
+  TERCET_SOME_WORK,
+  TERCET_ASK_ME,
+  TERCET_ONLY_DISTANT_WORK
+} tercet_work_report;
 TERCET_IMPORT(report_work) void tercet_report_work(tercet_work_report report);
 
 // The guest's --memory-mib, which may rise while it runs. It is for a garbage collector.

@@ -18,9 +18,10 @@ type reasonsNotToOverlap struct {
 }
 
 var (
-	reasons      reasonsNotToOverlap
-	hasJobCalled bool
-	lockSpells   int // How often one of the first two reasons has ended.
+	reasons              reasonsNotToOverlap
+	hasJobCalled         bool
+	hasLockedThroughCall bool // In this spell.
+	lockSpells           int  // How often one of the first two reasons has ended.
 )
 
 func reportReasons() {
@@ -50,6 +51,7 @@ func holdUntilUnlocked(reason *bool) {
 func endLockSpell() {
 	watchLocks(nil)
 	lockSpells++
+	hasLockedThroughCall = false
 	reasons.hasUsedStoreUnderLock, reasons.hasCalledUnderLock = false, false
 	reportReasons()
 }
@@ -57,6 +59,7 @@ func endLockSpell() {
 // Requires: this goroutine holds the store's own mutex.
 func onTransaction() {
 	if *heldLocks > 1 {
+		reasons.locksAcrossCalls = reasons.locksAcrossCalls || hasLockedThroughCall
 		holdUntilUnlocked(&reasons.hasUsedStoreUnderLock)
 	}
 	if !hasJobCalled {
@@ -68,17 +71,21 @@ func onTransaction() {
 	}
 }
 
+// A GET too, whose answer may decide a charge.
+func onAnyCall() {
+	if *heldLocks > 0 {
+		holdUntilUnlocked(&reasons.hasCalledUnderLock)
+	}
+}
+
 type writingCall struct {
-	isOfJob, followsLockedRead bool
-	lockSpell                  int
+	isOfJob, isUnderLock, followsLockedRead bool
+	lockSpell                               int
 }
 
 func beginWritingCall() writingCall {
 	calls, isWork := callsOfOwnWork()
-	call := writingCall{!isWork, reasons.hasUsedStoreUnderLock, lockSpells}
-	if *heldLocks > 0 {
-		holdUntilUnlocked(&reasons.hasCalledUnderLock)
-	}
+	call := writingCall{!isWork, reasons.hasCalledUnderLock, reasons.hasUsedStoreUnderLock, lockSpells}
 	if !isWork {
 		hasJobCalled = true
 		reasons.openCallsOfJobs++
@@ -94,8 +101,9 @@ func beginWritingCall() writingCall {
 }
 
 func (call writingCall) end() {
-	if call.followsLockedRead && call.lockSpell == lockSpells {
-		reasons.locksAcrossCalls = true
+	if call.isUnderLock && call.lockSpell == lockSpells {
+		hasLockedThroughCall = true
+		reasons.locksAcrossCalls = reasons.locksAcrossCalls || call.followsLockedRead
 	}
 	if call.isOfJob {
 		reasons.openCallsOfJobs--

@@ -36,12 +36,13 @@ var delayed = struct {
 
 type delayedWork struct {
 	origin unsafe.Pointer
+	due    time.Time
 	runs   int // A timer may be armed again before its function has begun.
 }
 
 func init() {
 	type watchable interface {
-		TercetWatch(armed, stopped, fired func(*time.Timer))
+		TercetWatch(armed func(*time.Timer, time.Duration, bool), stopped, fired func(*time.Timer))
 	}
 	if timers, hasOverlay := any(&time.Timer{}).(watchable); hasOverlay {
 		timers.TercetWatch(addDelayedWork,
@@ -50,11 +51,15 @@ func init() {
 	}
 }
 
-func addDelayedWork(timer *time.Timer) {
+func addDelayedWork(timer *time.Timer, delay time.Duration, wasArmed bool) {
 	if _, isWork := callsOfOwnWork(); isWork {
 		delayed.Lock()
 		defer delayed.Unlock()
-		delayed.work[timer] = delayedWork{ownOrigin(), delayed.work[timer].runs + 1}
+		runs := delayed.work[timer].runs
+		if runs == 0 || !wasArmed {
+			runs++
+		}
+		delayed.work[timer] = delayedWork{ownOrigin(), time.Now().Add(delay), runs}
 	}
 }
 
@@ -67,11 +72,23 @@ func takeDelayedWork(timer *time.Timer) unsafe.Pointer {
 	defer delayed.Unlock()
 	work := delayed.work[timer]
 	if work.runs > 1 {
-		delayed.work[timer] = delayedWork{work.origin, work.runs - 1}
+		delayed.work[timer] = delayedWork{work.origin, work.due, work.runs - 1}
 	} else {
 		delete(delayed.work, timer)
 	}
 	return work.origin
+}
+
+func hasDelayedWorkWithin(span time.Duration) bool {
+	end := time.Now().Add(span)
+	delayed.Lock()
+	defer delayed.Unlock()
+	for _, work := range delayed.work {
+		if work.due.Before(end) {
+			return true
+		}
+	}
+	return false
 }
 
 func hasDelayedWork() bool { return len(delayed.work) > 0 }

@@ -71,6 +71,7 @@ func (transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	mayWrite := method != http.MethodGet && method != http.MethodHead
+	onAnyCall()
 	if mayWrite {
 		defer beginWritingCall().end()
 	}

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // An upgrade waits for each goroutine that has begun since the first request or timer. Earlier ones
@@ -18,6 +19,7 @@ const (
 	noWork = iota
 	someWork
 	askMe
+	onlyDistantWork
 )
 
 // With one thread, goroutines are numbered in the order of their making.
@@ -90,11 +92,11 @@ func allStacks() [][]byte {
 
 // An idle connection has one goroutine, which waits for input.
 func hasUnmarkedWork() bool {
-	stacks := allStacks()
-	if stacks == nil {
-		return runtime.NumGoroutine() > ownJobs+int(openConnections.Load())
+	// The memory may be too full for a dump.
+	if runtime.NumGoroutine() > ownJobs+int(openConnections.Load()) {
+		return true
 	}
-	for _, stack := range stacks {
+	for _, stack := range allStacks() {
 		head, _, _ := bytes.Cut(stack, []byte("\n"))
 		if numberOf(head) > lastOwnJob && !bytes.Contains(head, []byte("[IO wait")) {
 			return true
@@ -104,8 +106,10 @@ func hasUnmarkedWork() bool {
 }
 
 func answerWorkQuery(endsItsOwnJobs bool) {
-	if !endsItsOwnJobs && (hasDelayedWork() || hasUnmarkedWork()) {
+	if !endsItsOwnJobs && (hasDelayedWorkWithin(2*time.Minute) || hasUnmarkedWork()) {
 		hostReportWork(someWork)
+	} else if !endsItsOwnJobs && hasDelayedWork() {
+		hostReportWork(onlyDistantWork)
 	} else {
 		hostReportWork(noWork)
 	}

@@ -5,8 +5,14 @@ import signal
 import time
 from concurrent.futures import wait
 
-from harness import BUILD, wait_until
+from harness import BUILD, Outside, wait_until
 from teller_scene import TellerScene
+
+
+class HeldGets(Outside.Handler):
+    def do_GET(self):
+        self.headers["Content-Length"] = "0"
+        self.do_POST()
 
 
 class Tellers(TellerScene):
@@ -210,6 +216,20 @@ class Tellers(TellerScene):
         self.upgrade()
         self.bank.answering.set()
         self.assertEqual(charge.result().status, 200)
+
+    def test_an_upgrade_waits_for_a_timer_that_a_request_has_moved(self):
+        self.serve("teller-go", "--restart-on-crash")
+        self.ask("/flush-soon")
+        self.assertRefused(self.upgrade("--time-limit=1s", check=False), "has yet to end")
+
+    def test_a_mutex_that_is_held_in_a_get_prevents_an_overlap(self):
+        self.serve("teller-go", "--overlap")
+        self.bank.RequestHandlerClass = HeldGets
+        self.pool.submit(self.ask, "/look-under-a-mutex")
+        wait_until("the bank is asked", lambda: self.charges)
+        self.assertRefused(self.upgrade("--time-limit=1s", check=False), "cannot overlap")
+        self.bank.answering.set()
+        self.upgrade("--time-limit=60s")
 
     def upgrade_amid_payouts(self, guest, is_begun_by_request):
         self.serve(guest, "--overlap", "--restart-on-crash", *["--env=PAYS_OUT=1"] * (not is_begun_by_request), answered_at_once=5)

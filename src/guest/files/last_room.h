@@ -29,6 +29,7 @@ class LastRoom {
   bool expects_booking(uint64_t now) const;
   // Whether the last result is unbooked, and a call that only reads may carry it.
   bool may_be_carried() const;
+  bool has_carriers() const { return !carriers_.empty(); }
   bool is_carrier(uint64_t call) const;
 
   void on_result(uint64_t call, size_t size, uint64_t now);

@@ -20,6 +20,8 @@ class Exhaustion {
   // After undoing a request that was refused memory. Only a restart is likely to help
   // after eight in a row, or in time if over one request in nine fails so.
   void on_undone(size_t memory_size, size_t memory_limit, VirtualTime now) {
+    if (score_ < kFull) full_since_ = now;
+    failed_at_ = now;
     if (2 * memory_size >= memory_limit) score_ = std::min(score_ + kFailure, 2 * kFull);
     if (score_ >= kFull && (!has_been_full() || now >= holds_until_ + kBetweenHolds))
       holds_until_ = now + kLongestHold;
@@ -28,19 +30,24 @@ class Exhaustion {
 
   bool has_been_full() const { return holds_until_ != VirtualTime{}; }
   bool wants_restart(VirtualTime now) const { return score_ >= kFull || now < holds_until_; }
+  // Requests still fail, and its unmarked work may never end.
+  bool has_waited_too_long() const { return failed_at_ >= full_since_ + kLongestWait; }
   VirtualTime holds_requests_until() const { return holds_until_; }
 
   bool operator==(const Exhaustion&) const = default;
-  TERCET_FIELDS(score_, holds_until_)
+  TERCET_FIELDS(score_, holds_until_, full_since_, failed_at_)
 
  private:
   static constexpr uint32_t kFailure = 8;
   static constexpr uint32_t kFull = 8 * kFailure;
   static constexpr Duration kLongestHold = 5s;
   static constexpr Duration kBetweenHolds = 55s;
+  static constexpr Duration kLongestWait = 120s;
 
   uint32_t score_ = 0;
   VirtualTime holds_until_;
+  VirtualTime full_since_;
+  VirtualTime failed_at_;
 };
 
 }  // namespace tercet::replica

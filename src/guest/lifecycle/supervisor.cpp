@@ -35,6 +35,19 @@ bool has_namesake(const std::vector<GuestSecret>& secrets, const GuestSecret& se
   return find_secret(secrets, secret.kind, secret.name) != nullptr;
 }
 
+// The gateway makes an old program's calls with the new one's origins and certificates.
+bool gives_up_a_partner(const GuestSpec& spec, const Revision& next) {
+  const auto is_lost_origin = [&](const auto& origin) {
+    return std::ranges::find(next.allowed_calls, origin) == next.allowed_calls.end();
+  };
+  const auto is_lost_certificate = [&](const GuestSecret& secret) {
+    return secret.kind != GuestSecret::Kind::kForProgram &&
+           !has_namesake(next.secrets.value, secret);
+  };
+  return std::ranges::any_of(spec.allowed_calls, is_lost_origin) ||
+         std::ranges::any_of(spec.secrets.value, is_lost_certificate);
+}
+
 }  // namespace
 
 GuestSpec Supervisor::spec_in(const Plain& plain, const GuestSpec& spec) {
@@ -331,14 +344,20 @@ bool Supervisor::may_have_no_work() const {
   const guest::UnmarkedWork& unmarked = process_->marks().unmarked_work;
   if (is_busy() || !is_ready_for_upgrade(*process_, DoneAt::kBlock) ||
       effects_.open_requests() > 0 || process_->marks().has_work ||
-      !process_->context().copier.empty() || (unmarked.may_exist() && !unmarked.must_ask())) {
+      !process_->context().copier.empty()) {
     return false;
   }
-  return !(unmarked.has_no_jobs() ? effects_.has_open_call() : effects_.has_unbooked_call());
+  const Exhaustion& exhaustion = plain_.exhaustion.value;
+  if (exhaustion.has_waited_too_long()) return !effects_.has_unbooked_call();
+  if (unmarked.is_near()) return false;
+  const bool awaits_reads = unmarked.has_no_jobs() || process_->marks().last_room.has_carriers() ||
+                            process_->now() < exhaustion.holds_requests_until();
+  return !(awaits_reads ? effects_.has_open_call() : effects_.has_unbooked_call());
 }
 
 void Supervisor::step_towards_restart() {
-  if (process_->marks().unmarked_work.must_ask()) return ask_about_work();
+  if (process_->marks().unmarked_work.must_ask() && !plain_.exhaustion.value.has_waited_too_long())
+    return ask_about_work();
   effects_.tell_tenant("[tercet: the guest's memory stays full. It starts again on its files.]\n",
                        process_->now());
   clear_suspect();
@@ -497,7 +516,8 @@ void Supervisor::refuse_upgrade(std::string why, VirtualTime at) {
 bool Supervisor::may_overlap() const {
   const UpgradeTerms& terms = plain_.order->terms();
   if (format_rules::upgrades_without_guessing(effects_.format()) &&
-      (hides_its_transactions(*process_) || process_->marks().is_exclusive)) {
+      (hides_its_transactions(*process_) || process_->marks().is_exclusive ||
+       gives_up_a_partner(spec_, plain_.order->upgrade.to))) {
     return false;
   }
   return format_rules::drains_old_programs(spec_.format) && !plain_.order->is_of_format3() &&

@@ -19,6 +19,7 @@ class UnmarkedWork {
  public:
   bool may_exist() const { return state_ != State::kNone; }
   bool must_ask() const { return state_ == State::kUnknown; }
+  bool is_near() const { return state_ == State::kSome; }
   bool has_no_jobs() const { return source_ == Source::kTimeouts && !has_called_at_start_; }
   // Whether there is some that cannot be a job's pause between two calls.
   bool is_certain() const {
@@ -28,6 +29,7 @@ class UnmarkedWork {
   // `report` is a tercet_work_report.
   void on_report(uint64_t report) {
     state_ = report == 0 ? State::kNone : report == 1 ? State::kSome : State::kUnknown;
+    if (report == 3) state_ = State::kOnlyDistant;
     if (source_ != Source::kAnswers) source_ = must_ask() ? Source::kAnswers : Source::kReports;
   }
   // A program that marks its work, or asks to hear of upgrades, looks after its own timeouts.
@@ -50,7 +52,7 @@ class UnmarkedWork {
 
  private:
   enum class Source : uint8_t { kUnseen, kTimeouts, kReports, kAnswers };
-  enum class State : uint8_t { kNone, kSome, kUnknown };
+  enum class State : uint8_t { kNone, kSome, kUnknown, kOnlyDistant };
 
   Source source_ = Source::kUnseen;
   State state_ = State::kNone;

@@ -3,12 +3,15 @@ package time
 import "runtime"
 
 // A function that awaits its time has no goroutine yet, so the SDK is told of each.
-var onArmed, onStopped, onFired = ignoreTimer, ignoreTimer, ignoreTimer
+var (
+	onArmed            = func(*Timer, Duration, bool) {}
+	onStopped, onFired = ignoreTimer, ignoreTimer
+)
 
 func ignoreTimer(*Timer) {}
 
 // TercetWatch is a method so that the SDK also builds without it.
-func (*Timer) TercetWatch(armed, stopped, fired func(*Timer)) {
+func (*Timer) TercetWatch(armed func(t *Timer, delay Duration, wasArmed bool), stopped, fired func(*Timer)) {
 	onArmed, onStopped, onFired = armed, stopped, fired
 }
 
@@ -21,7 +24,7 @@ func AfterFunc(delay Duration, run func()) *Timer {
 		onFired(known)
 		run()
 	})
-	onArmed(timer)
+	onArmed(timer, delay, false)
 	known = timer
 	return timer
 }
@@ -39,9 +42,7 @@ func (t *Timer) Reset(delay Duration) bool {
 		return t.stdReset(delay)
 	}
 	wasArmed := t.stdStop()
-	if !wasArmed {
-		onArmed(t)
-	}
+	onArmed(t, delay, wasArmed)
 	t.stdReset(delay)
 	return wasArmed
 }

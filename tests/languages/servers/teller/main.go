@@ -18,6 +18,7 @@ var (
 	rates       = make(unseenLock, 1)
 	orders      sync.Mutex
 	table       [][]byte
+	flush       = time.AfterFunc(time.Hour, func() {})
 	garbage     []byte
 	neverCalled context.CancelFunc
 )
@@ -130,6 +131,12 @@ func route(reply http.ResponseWriter, request *http.Request) {
 		for range 6 {
 			charge()
 		}
+	case "/look-under-a-mutex":
+		orders.Lock()
+		defer orders.Unlock()
+		http.Get(os.Getenv("BANK"))
+	case "/flush-soon":
+		flush.Reset(time.Minute)
 	case "/pay-out":
 		go payOut()
 	case "/book-after-a-while":
@@ -206,7 +213,6 @@ func main() {
 	if os.Getenv("PAYS_OUT") != "" {
 		go payOut()
 	}
-	time.AfterFunc(time.Hour, func() {})
 	if os.Getenv("BY_SERVE") != "" {
 		log.Fatal(tercet.Serve(http.HandlerFunc(route)))
 	}

@@ -164,6 +164,20 @@ TEST(DrainingProgram, MakesEveryCallThatFollowsATimeoutUnlessItBeganWithAJob) {
   }
 }
 
+TEST(FinishingProgram, DoesNotOverlapASuccessorThatLacksItsOriginOrCertificate) {
+  for (const bool has_origin : {false, true}) {
+    GuestSpec spec = Jobber::spec({}, true);
+    if (has_origin) spec.allowed_calls.emplace_back("http://other-bank");
+    if (!has_origin)
+      spec.secrets.value.push_back({GuestSecret::Kind::kClientCertificate, "https://bank", "key"});
+    Jobber shop(spec);
+    shop.ask({"/chain", "3"});
+    shop.order_upgrade(Jobber::spec({}, true), shop.now());
+    shop.answer_for(1s);
+    EXPECT_THAT(shop.log(), HasSubstr("booked\n[tercet: upgrade 1 has taken over"));
+  }
+}
+
 TEST(ExclusiveProgram, OverlapsOnlyOnceItHasLetGo) {
   Jobber shop(Jobber::spec({"RUNTIME=1"}, true));
   shop.ask({"/put"});
@@ -293,6 +307,27 @@ TEST(FullMemory, RestartsAProgramThatAlwaysHasACallOpen) {
   EXPECT_THAT(shop.log(), HasSubstr("starts again"));
   shop.answer_for(1s);
   EXPECT_EQ(shop.calls(), 60);
+}
+
+TEST(FullMemory, AwaitsUnmarkedWorkOnlyForTwoMinutesOfFailures) {
+  Jobber shop(Jobber::spec());
+  shop.ask({"/nap", "3600"});
+  while (shop.ask({"/keep", "1"}).status == 200) continue;
+  for (int count = 0; count < 20; ++count) EXPECT_EQ(shop.ask({"/keep", "1"}).status, 500);
+  shop.run_for(121s);
+  EXPECT_EQ(shop.ask({"/keep", "1"}).status, 500);
+  EXPECT_EQ(shop.ask({"/keep", "1"}).status, 200);
+}
+
+TEST(FullMemory, AwaitsAGetBesideATicker) {
+  Jobber shop(Jobber::spec({"LOOKS=1"}));
+  shop.ask({"/get"});
+  while (shop.ask({"/keep", "1"}).status == 200) continue;
+  for (int count = 0; count < 7; ++count) shop.ask({"/keep", "1"});
+  shop.run_for(2s);
+  EXPECT_THAT(shop.log(), Not(HasSubstr("starts again")));
+  shop.answer_for(1s);
+  EXPECT_THAT(shop.log(), HasSubstr("starts again"));
 }
 
 TEST(FullMemory, IsNotInferredFromRequestsThatNoHeapCouldHold) {

@@ -8,6 +8,7 @@
 //   /charge   calls and adds that, or logs "no room"
 //   /doze     sleeps for 10 ms                    /drip N   calls after each of N idle seconds
 //   /lock     is exclusive until a chain ends     /hold     is never answered
+//   /get      makes a call that only reads
 //
 // With RUNTIME it says that it has nothing to save, and with SAVES it asks to stop, as the SDKs do.
 // With GREETS=N it begins a chain as it starts. With TELLS it logs two secrets before "booked".
@@ -74,6 +75,9 @@ static void serve(const tercet_event* request) {
     return go_on(number);
   }
   if (tercet_equals(request->target, "/nap")) nap = number * 1000000000LL;
+  if (tercet_equals(request->target, "/get"))
+    tercet_call(TERCET_TEXT("GET"), TERCET_TEXT("http://bank/"), TERCET_TEXT(""), TERCET_TEXT(""),
+                60000000000);
   if (tercet_equals(request->target, "/drip")) drips = number;
   if (tercet_equals(request->target, "/lock")) tercet_mark_exclusive(true);
   if (tercet_equals(request->target, "/send")) call_bank("Tercet-Needs-No-Room: true\r\n");
