@@ -4,6 +4,7 @@ import concurrent.futures
 import os
 import re
 import time
+import zlib
 
 from harness import BUILD, ClusterTest, Outside, fresh_key, request, wait_until
 
@@ -157,8 +158,9 @@ class GoSdk(StockGo):
     GUEST = "sdk-go"
 
     def test_it_reads_the_largest_body_whole_in_its_usual_memory(self):
-        for _ in range(2):
-            self.assertEqual(self.cluster.insist("server", "POST", "/read-all", bytes(16 << 20)).body, b"16777216")
+        for size in (0, 512, 513, 16 << 20, 16 << 20):
+            body = (b"0123456" * (size // 7 + 1))[:size]
+            self.assertEqual(self.cluster.insist("server", "POST", "/read-all", body).body, b"%d" % zlib.crc32(body))
 
     def test_its_heap_can_take_most_of_its_memory(self):
         self.assertEqual(self.get("/hoard").body, b"90")

@@ -6,6 +6,7 @@ import (
 	"crypto"
 	"crypto/rsa"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"math/big"
 	"math/rand"
@@ -129,7 +130,7 @@ func addRoutes() {
 	})
 	http.HandleFunc("/read-all", func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
-		fmt.Fprint(w, len(body))
+		fmt.Fprint(w, crc32.ChecksumIEEE(body))
 	})
 	http.HandleFunc("/hoard", func(w http.ResponseWriter, _ *http.Request) {
 		var mebibytes [][]byte
