@@ -28,3 +28,4 @@ A model's test of the mend found that a planned move waited 0.5 s for such notic
 **Cost.** For some minutes after such a charge, a request that computes for over 8 ms takes two or three times as long, and at most 2 s longer. So do those queued behind it. Further charges double that wait.
 
 **Left.** Work that looks for input more often than every 8 ms gives no notice. Hosts that fall over 2 s behind still freeze the guest and halve its clock.
+Three brief attacks, on one seed, each get a digit more than at 7e8ce1c3: `key-through-one-host` 23 bits for 16, `key-under-the-strain` 21 for 14, and `key-behind-a-start` 30 for 25. Their receiver has changed too, and the cause is not traced.
