@@ -26,8 +26,6 @@ A model that wrote none of these changes read every removed or changed line of `
 | `…DoNotCostAHighRungAgainAfterStallsOfTwoHosts` | It is two tests. A plain one has its five stalls, and the open one has twelve. | The third model read this too. The plain one is **less strict** than the original: it waits for rung 0 between stalls, but does not demand it. So the original is not yet back. The open one keeps both demands. |
 | K49's open test | Its host ignores both gateways. Its old scene is a plain test. | The fourth model read this one and those below. The plain test is **less strict** than the old demand of service in 8 s: it allows 20 s for the move, and then waits for the reply. It still tells the mend's 3 s from 31, and now checks the ledger. The open one keeps the 8 s. |
 | `EndlessJob.HoldsUpNoUpgrade…` | Its job begins at the start, and not by a request. | **The workload changed so that it still passes.** An endless chain that a request began in C now holds an upgrade up to its limit. That is [by design](work-that-an-upgrade-cannot-see.md), and the changelog has it. The new test of that case has a chain of 20, and no endless one. |
-| The test of Go's `io.ReadAll` | It moved to `languages.servers`. It is new. | Better placed: by its author's word it fails without the mend only there. But it is **less strict**: it checks the length of 16 MiB of zeros, where it checked a checksum of varied bytes, and 513 bytes too. Pieces that were joined out of order would pass. |
-| `test_an_upgrade_waits_for_after_func…` | Its guest uses `tercet.Serve`, and not `http.Serve`. It is new. | Its author did not list this. Its checks are the same, but the workload changed, and no longer covers `http.Serve`. |
 | The open test of a large ledger's only archiver | `cluster.replaced_ledgers` demands the original with every payment, where it demanded that the restore succeed. | Right, since P105 promises that, and stricter about the books. But its hosts get room for two ledgers. The other case is still expected to fail. |
 | The simulated key attacks | Their receiver rests every 6 ms. Seeds and limits are the same. | **The workload changed after `sim.key-through-two-hosts` failed**, and was tuned twice until it got its key. The direction is right: an attack that [the new wait](bugs/few-reports-slow-a-guest-for-an-hour.md) deafens would pass the bound's tests for nothing. But these receivers now avoid that wait, so **none attacks it**. The attack on real processes has no rests, and may be deaf. |
 | The `same-slips` stories | Of a notice of long work, only the time is compared. A small charge within such work now counts as a debt. | **Less strict**, and it followed failing runs. The first hides which input a notice names, though `DearQueue` refuses requests by that. By the second, comparisons can end sooner. That is consistent with the bound, since the charge is counted, but the same slips no longer suffice for the same outputs. |
@@ -100,6 +98,8 @@ Also, `promises.roll` started only from format 3. `promises.roll.from-format-4` 
 | The open test of `FullDisks` | It is a plain test in `cluster.full_archivers`. | Stricter: a refused stop no longer passes, and it checks the payments. |
 | Three tests of a gateway that stays | They have five hosts, and a second guest that must be served. | Stricter |
 | `ArchiveBatches` | Its guest has the tested format, where it always had format 4. | As strict there. In format 3 it expects K138, which is a known issue. |
+| The test of Go's `io.ReadAll` | It moved to `languages.servers`. It is new. | Stricter. For a while it checked only a length. It has its checksum again, and two more sizes. |
+| `test_an_upgrade_waits_for_after_func…` | Its guest uses `tercet.Serve`, and not `http.Serve`. It is new. | Its checks are the same, and by its author's word it passes either way. The test of a moved timer has `http.Serve`, but tries no deadline. |
 
 ## Sentences that might weaken a promise
 
@@ -117,7 +117,9 @@ A model that wrote none of these compared each with 7e8ce1c3.
 | upgrades.md, archive.md | Calls that follow timeouts count as one chain. No old folder goes back after a lost etcd. | Both describe bugs, which stay known issues. |
 | archive.md | A guest comes back if S3 takes over 10 s to get its stop | Stronger than before, and still a known issue |
 | languages.md | Without the overlay, a program no longer "gives the same answers" | A fourth model read this one and those below, and each is now a known issue. **Weaker** than P125. |
-| upgrades.md | An exclusive program finishes first | **Weaker** than P94's "at once". It prevents a double charge. |
+| upgrades.md | A program finishes first if it is exclusive, or loses an origin or a certificate. A request that awaits a stored timer gets 502. | **Weaker** than P94. Finishing first prevents double charges and failed captures. The 502 is an old bug. |
+| upgrades.md | A full guest's restart gives up unmarked work after 120 s | It keeps P90, at the cost of accepted work. |
+| store.md | No room is foreseen for a large receipt that a later GET brings | **Weaker** than P75. It is an old bug. |
 | archive.md | An `--until` that fails five times gives the latest state. A large ledger's original is not kept where hosts lack the room. | **Weaker** than P105. The first used to hang, and the second was never kept. |
 | archive.md | An archiver counts as down for a tenant that has filled its room | **Weaker** than P103 for that tenant. It used to stop for all. |
 | schedule.md | After a charge, long computations wait until the debt is paid | **Weaker** than P16, though milder than the bug |

@@ -392,6 +392,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A nearly full store charged cards and did not book them](full-store-charges-and-does-not-book.md)
 - [A full store went on charging cards that it could not book](full-store-charges-without-end.md)
 - [Nearly full archivers stranded a planned move](fullish-archivers-strand-a-planned-move.md)
+- [Gaps in what an upgrade, or a full guest's restart, sees](gaps-in-what-an-upgrade-sees.md)
 - [A gateway showed a certificate that was not yet valid](gateway-shows-a-certificate-out-of-date.md)
 - [Go charges inside a transaction](go-charges-inside-a-transaction.md)
 - [Go flushes a reply inside a transaction](go-flushes-a-reply-inside-a-transaction.md)
@@ -550,6 +551,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [Two old disks pass for current ones (K18)](two-old-disks-pass-for-current.md)
 - [The note of a restore with no answer was ignored after a lost etcd](unanswered-note-is-ignored-after-a-lost-etcd.md)
 - [An unanswered restore left no note](unanswered-restore-leaves-no-used-note.md)
+- [A ledger that was set aside was forgotten by other commands](undone-replace-shares-three-hosts.md)
 - [An undone upgrade killed an old program](undone-upgrade-kills-an-old-program.md)
 - [An undone upgrade stranded a fourth replica (K43)](undone-upgrade-strands-a-fourth-replica.md)
 - [Unmarked work is misjudged](unmarked-work-is-misjudged.md)

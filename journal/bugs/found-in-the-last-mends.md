@@ -5,12 +5,5 @@ Found by: a model's checks of the mends. Each has a script of that name, and is 
 | script | how it showed | cause | a possible mend |
 | --- | --- | --- | --- |
 | `overlap-takes-the-timer-that-requests-await` | Five cards were charged, and their requests got 502. | Only the new program gets stored timers. | Give them to an old one that has open requests. |
-| `overlap-takes-the-old-programs-certificate` | None of five payments was captured. | The gateway has only the new certificates. | Do not overlap if one goes. |
-| `overlap-takes-the-old-programs-origin` | None of five payments was captured. | Old calls are judged by the new origins. | Do not overlap if one goes. |
-| `overlap-gets-round-a-mutex-in-a-get` | An order was charged twice. | The SDK heeds a mutex only in a writing call. | Heed it in any. |
-| `upgrade-drops-a-timer-that-a-request-reset` | Five orders were dropped. | Resetting an armed timer is not noted. | Note it. |
 | `fetched-receipts-overrun-the-reserve` | Of 80 orders with receipts of 200 kB, 23 were charged and not booked. | A GET's result never waits for room, and its charge enters the mean as zero. | Have it wait, and count the charge when it ends. |
-| `full-memory-restart-ignores-a-get` | Five charges went unbooked. | The restart does not count a job's GET as work. | Count it. |
-| `work-query-crashes-a-full-go-guest` | None of 100 payments was captured. | Go allocates to list its goroutines. | Answer without allocating. |
-| `full-guest-with-a-cache-timer-never-restarts` | All later requests failed. | The restart awaits any `AfterFunc`. | Bound that wait. |
-| `long-work-notices-stall-a-move` | A move paused clients for 0.55 s. | A notice of long work counts as work in flight. | Do not count it. |
+| `one-report-refuses-cheap-requests` | One request of 2.4 s had about 600 cheap ones refused. Before [the bound on dear queues](burst-of-dear-requests-shuts-a-guest.md) it was 95. | Not traced. What `DearQueue` holds back is refused just as the slow request ends. | Seal it then. |
