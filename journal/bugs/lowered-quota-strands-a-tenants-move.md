@@ -8,8 +8,6 @@ Found by: a model's check of the operator's tools.
 
 **Cause.** What a guest had was counted only for an upgrade.
 
-**Mend.** In part: what the replaced guest has is not checked again. After `stop --backup` the guest is gone, so its restore must fit the quota, and the stop gives no warning.
+**Mend.** Open. One that did not check again what the replaced guest has was undone, with its test. It failed `test_the_original_serves_on_if_its_successor_is_over_the_quota`, which holds every start to the quota. The refusal loses nothing. After `stop --backup` the guest is gone, so its restore must fit the quota too, and the stop should warn of that.
 
-**Test.** `test_a_guest_beyond_a_lowered_quota_can_be_replaced_but_not_copied`
-
-**Cost.** None.
+**Test.** None.

@@ -39,14 +39,6 @@ class AfterLosses(GoingBack):
         wait_until("it is restored", lambda: cluster.run("restore", "till", "--from-archive", "--force", check=False).returncode == 0)
         self.assertEqual(cluster.insist("till", "POST", "/transfer", TRANSFER).json["seq"], 2)
 
-    def test_a_guest_beyond_a_lowered_quota_can_be_replaced_but_not_copied(self):
-        cluster = self.start(hosts=9, archivers=1)
-        self.run_as("ann", "deploy", "till", wasm("payments"), "--memory-mib=128")
-        cluster.run("token", "ann", "--keep", "--max-guest-memory-mib=64")
-        self.await_archived()
-        self.assertRefused(self.run_as("ann", "deploy", "copy", wasm("payments"), "--memory-mib=128", check=False), "quota")
-        self.run_as("ann", "restore", "till", "--from-archive", "--replace")
-
 
 class AfterEmptiedArchivers(RefillTest):
     def test_no_other_is_revoked_while_one_has_yet_to_be_refilled(self):

@@ -73,13 +73,13 @@ Outcome<> Quotas::check(const GuestSpec& spec, const Guest* replaced) const {
     if (!kind.amount) continue;
     const uint64_t had = spec.upgrade ? kind.amount(spec) : 0;
     uint64_t wanted = kind.taken_by(spec);
-    const uint64_t freed = replaced ? kind.taken_by(replaced->record.spec) : 0;
-    if (wanted <= had + freed) continue;
+    if (wanted <= had) continue;
     if (unknown_.contains(spec.tenant)) {
       return refuse(Kind::kForbidden,
                     "the record of the quota of {} is damaged: ask the operator to set it again",
                     spec.tenant);
     }
+    const uint64_t freed = replaced ? kind.taken_by(replaced->record.spec) : 0;
     if (kind.scope == Scope::kAllGuests) wanted += used_by(spec.tenant, kind) - had - freed;
     const uint64_t most = quota.most(kind.limit);
     if (wanted > most) return over_quota(spec.tenant, kind, wanted, most);
