@@ -95,6 +95,7 @@ Also, `promises.roll` started only from format 3. `promises.roll.from-format-4` 
 | `TheOwnerHoldsPassedBytesToTheGuestsAllowance` | The 429 must come between 9 and 11 s. | A fourth model read this one and those below. Stricter: P62 promises that wait. Still nothing may be submitted. |
 | `HasItsFourLinksHoweverManyCallsItsRequestMade` | Its guest has a ticker. | As strict. Without one, the count would no longer apply. |
 | `AClientThatAwaitsA202` | Deleted | It was new, and went with [its mend](bugs/a-202-hid-a-refused-key.md), which was undone. The bug is a known issue in full again. |
+| `test_a_guest_beyond_a_lowered_quota_can_be_replaced_but_not_copied` | Deleted | Right: it was new, contradicted an older test that is unchanged, and went with [its mend](bugs/lowered-quota-strands-a-tenants-move.md). The bug is a known issue, with no expected failure. |
 | The open test of `FullDisks` | It is a plain test in `cluster.full_archivers`. | Stricter: a refused stop no longer passes, and it checks the payments. |
 | Three tests of a gateway that stays | They have five hosts, and a second guest that must be served. | Stricter |
 | `ArchiveBatches` | Its guest has the tested format, where it always had format 4. | As strict there. In format 3 it expects K138, which is a known issue. |
