@@ -6,4 +6,3 @@ Found by: a model's checks of the mends. Each has a script of that name, and is 
 | --- | --- | --- | --- |
 | `overlap-takes-the-timer-that-requests-await` | Five cards were charged, and their requests got 502. | Only the new program gets stored timers. | Give them to an old one that has open requests. |
 | `fetched-receipts-overrun-the-reserve` | Of 80 orders with receipts of 200 kB, 23 were charged and not booked. | A GET's result never waits for room, and its charge enters the mean as zero. | Have it wait, and count the charge when it ends. |
-| `one-report-refuses-cheap-requests` | One request of 2.4 s had about 600 cheap ones refused. Before [the bound on dear queues](burst-of-dear-requests-shuts-a-guest.md) it was 95. | Not traced. What `DearQueue` holds back is refused just as the slow request ends. | Seal it then. |

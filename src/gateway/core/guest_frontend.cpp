@@ -17,6 +17,8 @@ namespace {
 
 // How long an input waits for a recovery before it is refused.
 constexpr Duration kUnsealedPatience = 2s;
+// Otherwise a batch that waits would be copied on every tick.
+constexpr Duration kRefusedTogether = 64ms;
 // A tick that comes this late is no mere lack of CPU, which a tenant could bring about.
 constexpr Duration kFreeze = 200ms;
 // Well under the time that it takes to give a silent gateway's guests to another.
@@ -476,8 +478,9 @@ Duration GuestFrontend::reply_timeout(RealTime now) const {
 
 void GuestFrontend::time_out_requests(RealTime now) {
   const RealTime tick = round_down(now, spec_.timing.tick);
-  pending_.refuse_unsealed(tick - kUnsealedPatience,
-                           move_.has_begun() ? "the guest is moving" : kNotNow);
+  pending_.refuse_unsealed(
+      tick - kUnsealedPatience, move_.has_begun() ? "the guest is moving" : kNotNow,
+      round_up(tick - kUnsealedPatience + kRefusedTogether, spec_.timing.tick));
   // By whole ticks, since a batch is sealed late in one that was held.
   pending_.abandon_sealed(round_up(tick - reply_timeout(now), spec_.timing.tick), kNoAnswer);
   for (const auto& claimant : claims_.take_overdue(tick))

@@ -155,7 +155,8 @@ void PendingRequests::answer_all(Batch batch, const Answer& answer) {
   }
 }
 
-void PendingRequests::refuse_unsealed(RealTime arrived_before, ByteView reason) {
+void PendingRequests::refuse_unsealed(RealTime arrived_before, ByteView reason,
+                                      RealTime spared_from) {
   // While pieces are being sealed, a large request only waits for its turn.
   if (!large_.empty() && last_piece_at_ < arrived_before) {
     refuse_large_if([&](const LargeRequest& each) { return each.client.arrived < arrived_before; },
@@ -164,6 +165,9 @@ void PendingRequests::refuse_unsealed(RealTime arrived_before, ByteView reason) 
   while (!unsealed_.empty() && unsealed_.front().since < arrived_before) {
     Batch batch = std::move(unsealed_.front());
     unsealed_.pop_front();
+    batch.sort(spared_from);
+    if (Batch later = batch.split_off(spared_from); !later.clients.empty())
+      unsealed_.push_front(std::move(later));
     answer_all(std::move(batch), {.verdict = Verdict::kUnavailable, .reason = reason});
   }
 }

@@ -39,7 +39,9 @@ class PendingRequests {
     return unsealed_.empty() ? 0 : unsealed_.front().inputs.size();
   }
   bool full() const { return unsealed_.size() > kMaxUnsealedBatches; }
-  void refuse_unsealed(RealTime arrived_before, ByteView reason);
+  // Others of their batches go with them, unless they came at `spared_from` or later.
+  void refuse_unsealed(RealTime arrived_before, ByteView reason,
+                       RealTime spared_from = RealTime::max());
   // Returns how many.
   size_t refuse_unsealed_keys(const std::function<bool(ByteView)>& is_refused, ByteView reason);
   void withdraw(const Withdrawal& withdrawal);

@@ -7,10 +7,10 @@ namespace {
 
 class BatchPlacesTest : public testing::Test {
  protected:
-  void add(const Bytes& name, ByteView body = "") {
+  void add(const Bytes& name, ByteView body = "", RealTime arrived = {}) {
     pending.add({.request = {"POST", "/", "", body}}, Await::kReply,
                 [this, name](const Answer& answer) { heard.emplace_back(name, status_of(answer)); },
-                {.time = RealTime()});
+                {.time = arrived});
   }
   static Bytes last_piece_of_a_result() {
     InputCutter cutter(7, SharedBytes(Bytes(2 * kMaxBody, 'x')));
@@ -37,6 +37,16 @@ class BatchPlacesTest : public testing::Test {
   const RealTime tick{4ms};
   Heard heard;
 };
+
+TEST_F(BatchPlacesTest, ThoseWhoHaveHardlyWaitedStayWhenAnOlderOneIsRefused) {
+  add("ann");
+  add("bob", "", RealTime(1s));
+  pending.refuse_unsealed(tick, "not now", tick + 64ms);
+  ASSERT_EQ(heard, (Heard{{"ann", 503}}));
+  seal(pending.take_batch(RealTime(2s), {}, 0).bytes);
+  reply_to(0, 200);
+  EXPECT_EQ(heard, (Heard{{"ann", 503}, {"bob", 200}}));
+}
 
 TEST_F(BatchPlacesTest, TheLastPieceOfAResultHasAPlaceThatIsNoClients) {
   add("ann");

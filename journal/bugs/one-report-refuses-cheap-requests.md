@@ -1,0 +1,15 @@
+# One slow request had hundreds of cheap ones refused
+
+Script: `one-report-refuses-cheap-requests`
+
+Found by: a model's check of the mends.
+
+**How it showed.** At 300 requests a second, one of 2.4 s had about 600 others refused. Before [the bound on dear queues](burst-of-dear-requests-shuts-a-guest.md) it was 95.
+
+**Cause.** What `DearQueue` holds back gathers in one batch, and all of a batch was refused once its oldest request had waited 2 s.
+
+**Mend.** Only those within 64 ms of that limit go with it. About 140 are now refused, which have waited that long. That is still more than before the bound.
+
+**Test.** `BatchPlacesTest.ThoseWhoHaveHardlyWaitedStayWhenAnOlderOneIsRefused`
+
+**Cost.** A batch that waits is copied every 64 ms.
