@@ -128,8 +128,7 @@ void ModuleCourier::sweep() {
       free_off_loop(context_.loop,
                     std::make_shared<SharedBytes>(*std::exchange(transit.upload, std::nullopt)));
     }
-    if (!transit.upload && transit.holders.empty() && now >= transit.kept_until)
-      transits_.erase(at);
+    if (!transit.upload && transit.holders.empty()) transits_.erase(at);
   }
 }
 
@@ -342,19 +341,14 @@ void ModuleCourier::on_unused(const HostId& from, const std::string& hash) {
   };
   const std::vector<const Guest*> own = users_on(from, hash);
   const auto found = transits_.find(hash);
-  const bool is_in_transit =
-      found != transits_.end() &&
-      (found->second.is_asked_for() || (now < found->second.kept_until && !own.empty()));
+  const bool is_in_transit = found != transits_.end() && found->second.is_asked_for();
   const bool awaited = is_awaited(hash);
   if (!is_in_transit && !awaited && std::ranges::all_of(own, needed_it_to_start) &&
       state_.quarantined().empty()) {
     return send(from, hash, ModuleOrder::Drop{});
   }
   if (!is_in_transit && !awaited) return;
-  Transit& transit = transits_[hash];
-  transit.holders[from] = now;
-  if (awaited && std::ranges::any_of(own, has_as_origin))
-    transit.kept_until = now + timings::kModuleRetention;
+  transits_[hash].holders[from] = now;
 }
 
 bool ModuleCourier::is_up(const HostId& host) const {

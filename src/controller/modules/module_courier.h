@@ -73,7 +73,6 @@ class ModuleCourier {
     std::string tenant;
     std::vector<std::weak_ptr<char>> askers;
     RealTime asked_at;                   // When one of those was last seen alive.
-    RealTime kept_until;                 // An origin outlasts its need by a while.
     std::map<HostId, RealTime> holders;  // With when each last said so.
 
     bool is_asked_for() const;
