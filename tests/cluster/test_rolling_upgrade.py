@@ -50,7 +50,8 @@ class RollingUpgrade(ClusterTest):
 
         self.restart_under_load(half, BUILD)
         self.crash()
-        self.assertIn("c2 g2 h3 h4 h5 h7", self.cluster.run("status").stdout.replace("a1 ", ""))
+        behind = " ".join(["c2 g2", *self.cluster.ids("a"), "h3 h4 h5 h7"])
+        self.assertIn(behind, self.cluster.run("status").stdout)
         self.restart_under_load(reversed(half), self.RELEASE)
 
         self.restart_under_load(half + rest[:-1], BUILD)

@@ -65,6 +65,20 @@ class Tellers(TellerScene):
         self.assertIn(b"the transaction waited", stale.result().body)
         self.assertEqual(self.ask("/booked").body, b"+++")
 
+    def test_a_go_transaction_that_waits_for_a_mutex_loses_nothing_to_an_upgrade(self):
+        self.serve("teller-go", "--overlap")
+        self.bank.RequestHandlerClass = HeldGets
+        self.ask("/book")
+        self.pool.submit(self.ask, "/look-under-a-mutex")
+        wait_until("the bank is asked", lambda: self.charges)
+        waiting = self.begin_waiting("/wait-inside-for-a-mutex")
+        self.assertRefused(self.upgrade("--time-limit=1s", check=False), "cannot overlap")
+        later = [self.pool.submit(self.ask, "/book") for _ in range(2)]
+        self.bank.answering.set()
+        self.assertEqual([each.result().status for each in (waiting, *later)], [200] * 3)
+        self.upgrade("--time-limit=60s")
+        self.assertEqual(self.ask("/booked").body, b"++++")
+
     def test_a_request_that_only_sleeps_goes_on_beside_the_new_program_with_its_secrets(self):
         self.serve("teller-go", "--overlap")
         self.ask("/book")

@@ -159,7 +159,12 @@ add_test(NAME sim.key-through-one-host
          COMMAND simulate --story key-through-one-host-briefly --first 2 --seeds 1)
 add_test(NAME sim.key-through-two-hosts
          COMMAND simulate --story key-through-two-hosts --first 2 --seeds 1)
+set_tests_properties(sim.key-through-two-hosts PROPERTIES TIMEOUT 3000)
 add_test(NAME sim.key-in-a-rush COMMAND simulate --story key-in-a-rush --first 2 --seeds 1)
+add_test(NAME sim.key-in-a-long-rush COMMAND simulate --story key-in-a-long-rush --first 2 --seeds 1)
+# About one seed in 200 shows it, and the run ends with that one.
+tercet_open_bug(slips-of-several-kinds "[0-9]+ slips in"
+                --story slips-of-several-kinds --seeds 2000 --max-failures 1)
 # In this seed a deadline falls on the tick that times a request out.
 add_test(NAME sim.timeout-on-a-held-tick
          COMMAND simulate --story same-slips-with-calls --first 597 --seeds 1)

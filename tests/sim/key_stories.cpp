@@ -34,7 +34,7 @@ key::AttackResult attack(Simulation& run, uint64_t seed, size_t shared_hosts, Du
        .work = key::Computation::kCacheMisses,
        .tuning = 0s,
        .length = length,
-       .enough_bits = 128,
+       .enough_bits = 256,
        .seed = seed,
        .on_progress = [&](const std::string& line) { run.narration.say("ATTACK: {}", line); }});
   if (!outcome) run.narration.violation("the attack failed: {}", outcome.error().message);
@@ -638,6 +638,13 @@ uint64_t key_in_a_rush(uint64_t seed, bool tracing) {
   return run.narration.fingerprint();
 }
 
+uint64_t key_in_a_long_rush(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_quiet_setup(seed));
+  PausingAttack attack(run, seed, {.paused = {"h1", "h2"}, .digit_bits = 7});
+  if (attack.send_key(3h) < 256) run.narration.violation("the rush is too weak to get a key");
+  return run.narration.fingerprint();
+}
+
 uint64_t key_in_a_rush_of_three(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_quiet_setup(seed));
   PausingAttack attack(run, seed, {.paused = {"h1", "h2", "h3"}, .digit_bits = 7});
@@ -697,7 +704,7 @@ uint64_t key_through_one_host_briefly(uint64_t seed, bool tracing) {
 
 uint64_t key_through_two_hosts(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_quiet_setup(seed));
-  if (!attack(run, seed, 2, 1h).seconds_to_128_bits) {
+  if (!attack(run, seed, 2, 1h).seconds_to_256_bits) {
     run.narration.violation("the attack is too weak to get a key even through two hosts");
   }
   return run.narration.fingerprint();

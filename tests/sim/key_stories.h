@@ -14,7 +14,7 @@ namespace tercet::sim {
 uint64_t key_through_one_host(uint64_t seed, bool tracing);
 // Nor, in three minutes, more bits than the meter charged. That suits a test.
 uint64_t key_through_one_host_briefly(uint64_t seed, bool tracing);
-// The promise does not cover this, so it must get 128 bits. That shows the attack to be sound.
+// The promise does not cover this, so it must get 256 bits. That shows the attack to be sound.
 uint64_t key_through_two_hosts(uint64_t seed, bool tracing);
 
 // An honest heavy guest that meets noise on all its seats must not be slowed.
@@ -32,6 +32,8 @@ uint64_t overruns_on_uneven_hosts(uint64_t seed, bool tracing);
 
 // Through two hosts, as fast as holds end. It must get 128 bits.
 uint64_t key_in_a_rush(uint64_t seed, bool tracing);
+// The same must get 256 bits in the end, though the meter slows it.
+uint64_t key_in_a_long_rush(uint64_t seed, bool tracing);
 // Through all three, which the meter does not charge. It must get 256 bits.
 uint64_t key_in_a_rush_of_three(uint64_t seed, bool tracing);
 // Through one host, while large bodies keep the slow host late. It must get no key of 128 bits.

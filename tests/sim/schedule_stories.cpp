@@ -172,9 +172,12 @@ void demand_at_most(size_t over_burst, const std::vector<trace::Slipped>& charge
   }
 }
 
+// To what the narrow bound on slips applies.
+enum class Bounded { kEachKind, kAllKinds };
+
 // Beyond its burst each late step leaves a guest a rung higher, until it has paid off a slip. That
 // spaces out slips of every kind, though one stall can make several kinds at once.
-void demand_within_budget(const Simulation& run, const Observation& seen) {
+void demand_within_budget(const Simulation& run, const Observation& seen, Bounded bounded) {
   if (seen.gateway_changed) return;
   const Timing& timing = run.timing();
   const size_t rungs_under_a_refill =
@@ -182,7 +185,8 @@ void demand_within_budget(const Simulation& run, const Observation& seen) {
   std::map<SlipKind, std::vector<trace::Slipped>> by_kind;
   for (const trace::Slipped& slip : seen.charges) by_kind[slip.kind].push_back(slip);
   for (const auto& [kind, charges] : by_kind) demand_at_most(rungs_under_a_refill, charges, run);
-  demand_at_most(top_rung(timing), seen.charges, run);
+  demand_at_most(bounded == Bounded::kAllKinds ? rungs_under_a_refill : top_rung(timing),
+                 seen.charges, run);
 }
 
 // The guest computes in bursts, which keep one busy host late. Then a second host is paused.
@@ -218,7 +222,8 @@ void keep_calls_open(Telling& telling) {
 
 enum class Trouble { kDelays, kDelaysAndLargeBodies, kStraggler, kSeatDown };
 
-uint64_t compare_slips(uint64_t seed, bool tracing, Trouble trouble, bool keeps_calling = false) {
+uint64_t compare_slips(uint64_t seed, bool tracing, Trouble trouble, Bounded bounded,
+                       bool keeps_calling = false) {
   Comparison comparison(seed, tracing);
   const auto observe = [&](Random variant) {
     comparison.narration.say("ONE WAY OF DELAYING HOSTS");
@@ -255,7 +260,7 @@ uint64_t compare_slips(uint64_t seed, bool tracing, Trouble trouble, bool keeps_
     }
     telling.run.pass(3s);
     Observation seen = comparison.conclude(telling, 30s);
-    demand_within_budget(telling.run, seen);
+    demand_within_budget(telling.run, seen, bounded);
     return seen;
   };
   const Observation one = observe(Random(2 * seed));
@@ -373,20 +378,24 @@ uint64_t slow_replicas(uint64_t seed, bool tracing) {
 }
 
 uint64_t same_slips_with_large_bodies(uint64_t seed, bool tracing) {
-  return compare_slips(seed, tracing, Trouble::kDelaysAndLargeBodies);
+  return compare_slips(seed, tracing, Trouble::kDelaysAndLargeBodies, Bounded::kEachKind);
 }
 
 uint64_t same_slips(uint64_t seed, bool tracing) {
-  return compare_slips(seed, tracing, Trouble::kDelays);
+  return compare_slips(seed, tracing, Trouble::kDelays, Bounded::kEachKind);
+}
+
+uint64_t slips_of_several_kinds(uint64_t seed, bool tracing) {
+  return compare_slips(seed, tracing, Trouble::kDelays, Bounded::kAllKinds);
 }
 
 uint64_t same_slips_with_calls(uint64_t seed, bool tracing) {
   return compare_slips(seed, tracing, seed % 3 == 0 ? Trouble::kSeatDown : Trouble::kDelays,
-                       /*keeps_calling=*/true);
+                       Bounded::kEachKind, /*keeps_calling=*/true);
 }
 
 uint64_t same_slips_with_a_straggler(uint64_t seed, bool tracing) {
-  return compare_slips(seed, tracing, Trouble::kStraggler);
+  return compare_slips(seed, tracing, Trouble::kStraggler, Bounded::kAllKinds);
 }
 
 uint64_t same_refusals(uint64_t seed, bool tracing) {
@@ -443,7 +452,7 @@ uint64_t passing_queue(uint64_t seed, bool tracing) {
 }
 
 uint64_t same_slips_with_a_seat_down(uint64_t seed, bool tracing) {
-  return compare_slips(seed, tracing, Trouble::kSeatDown);
+  return compare_slips(seed, tracing, Trouble::kSeatDown, Bounded::kAllKinds);
 }
 
 uint64_t ladder_outlives(uint64_t seed, bool tracing) {

@@ -17,6 +17,8 @@ uint64_t same_slips(uint64_t seed, bool tracing);
 uint64_t same_slips_with_large_bodies(uint64_t seed, bool tracing);
 // Likewise, for a guest that always has a call open, and so can measure each held span.
 uint64_t same_slips_with_calls(uint64_t seed, bool tracing);
+// An open bug: in same_slips, all kinds together can pass the budget by more than one kind may.
+uint64_t slips_of_several_kinds(uint64_t seed, bool tracing);
 // The guest is sent more than its hosts can run, at two slightly different paces, or more than its
 // own clock can. The same requests are refused for as long as the slips are alike.
 uint64_t same_refusals(uint64_t seed, bool tracing);

@@ -101,6 +101,8 @@ func route(reply http.ResponseWriter, request *http.Request) {
 		charge()
 	case "/wait-inside":
 		fmt.Fprint(reply, book(func() error { log.Print("waiting"); rates.Lock(); defer rates.Unlock(); return nil }))
+	case "/wait-inside-for-a-mutex":
+		fmt.Fprint(reply, book(func() error { log.Print("waiting"); orders.Lock(); defer orders.Unlock(); return nil }))
 	case "/call-inside":
 		done := make(chan error)
 		fmt.Fprint(reply, book(func() error { go func() { done <- charge() }(); return <-done }))

@@ -109,7 +109,9 @@ TEST_F(ArchiveBatches, WaitForTheirPeriodUnlessTheyHave512KiB) {
     EXPECT_LT(took, 300ms);
   }
   // An open bug: that of a guest of format 3 waits all the same.
-  EXPECT_EQ(time_to_archive(512 << 10) < 50ms, spec.format >= Format::kFourth);
+  const Duration took = time_to_archive(512 << 10);
+  EXPECT_EQ(took < 50ms, spec.format >= Format::kFourth);
+  EXPECT_LT(took, 300ms);
 }
 
 class ArchiveBatchesOfACaller : public ArchiveBatches {

@@ -49,6 +49,31 @@ TEST_F(OneHostsBits, LengthenTheDeadlineUntilSuchStallsShowNoMore) {
   EXPECT_GT(report().leak.value.debt, before.leak.value.debt - 10s);
 }
 
+// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
+TEST_F(OneHostsBits, OpenBugOutliveAGatewayThatIsLostAmidASlip) {
+  if (!format_rules::logs_leak_debt(spec.format)) GTEST_SKIP() << "its log holds no such debt";
+  call();
+  for (const size_t host : {0, 1}) machines[host].process->loop.pause_for(300ms);
+  send();
+  world.scheduler.run_for(40ms);
+  const auto so_far = report().leak.value.bits();
+  for (int look = 0; look < 2000 && report().leak.value.bits() == so_far; ++look)
+    world.scheduler.run_for(100us);
+  const GuestReport before = report();
+  ASSERT_GT(before.leak.value.bits(), so_far) << "a later try of the slip is charged too";
+  // The controller passes on even this last report.
+  assignment.takeover.slips = before.slips;
+  assignment.takeover.slip_debt = before.slip_debt;
+  assignment.takeover.leak_debt = before.leak.value.debt;
+  const sim::Instant lost_at = world.scheduler.now();
+  start_gateway();
+  ASSERT_TRUE(reaches(GuestState::kServing));
+  const Duration forgiven =
+      before.leak.value.debt - report().leak.value.debt - (world.scheduler.now() - lost_at);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(forgiven, 1s), "forgiven");
+  EXPECT_LT(forgiven, time_to_pay_off(1)) << "only the last try is lost";
+}
+
 TEST_F(OneHostsBits, OncePaidOffLetTwoSlowDisksMoveTheMedianAgain) {
   if (spec.format >= Format::kFifth) GTEST_SKIP() << "its counts hold for only some random draws";
   for (int round = 1; round <= 2 || report().counters.late_medians <= 50; ++round) {

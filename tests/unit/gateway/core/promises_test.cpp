@@ -111,6 +111,29 @@ TEST_P(Promises, TwoHostsBehindASlowNetworkMoveTheMedianOfASteadyGuest) {
   expect_last_median_late_by(40ms, rung);
 }
 
+// The episode `two_slow_hosts:network` of tests/promises, where no busy machine can add a slip.
+class AScheduledProbe : public Stage {
+ protected:
+  AScheduledProbe() { spec.timing.deadline = 76ms; }
+};
+
+TEST_F(AScheduledProbe, HasItsMedianMovedByMuchOfTheDelayOfTwoHosts) {
+  for (int count = 0; count < 100; ++count, world.scheduler.run_for(10ms)) send();
+  const VirtualTime slowed = gateway->decisions_of(spec.id).back().anchor;
+  for (const char* host : {"h0", "h1"}) world.fabric.slow_down(host, {200ms, 0ms});
+  for (int count = 0; count < 20; ++count, world.scheduler.run_for(10ms)) send();
+  ASSERT_TRUE(is_answered(answers.back(), 5s));
+  std::vector<Duration> shifts;
+  for (const trace::Decided& batch : gateway->decisions_of(spec.id)) {
+    const bool was_offered = batch.anchor <= slowed + 25ms + spec.timing.tick;
+    if (!was_offered) shifts.push_back(batch.time - batch.anchor);
+  }
+  ASSERT_GT(shifts.size(), 10u);
+  std::ranges::sort(shifts);
+  EXPECT_GE(shifts[shifts.size() / 2], Duration(200ms) * 25 / 80);
+  EXPECT_GT(report().counters.late_medians, 0u);
+}
+
 TEST_P(Promises, HostsThatLogBatchesButDoNotRunThemLeaveTheMedianAlone) {
   for (const size_t host : {0, 1, 2}) machines[host].process->loop.pace.guest = 2s;
   for (int i = 0; i < 100; ++i) {

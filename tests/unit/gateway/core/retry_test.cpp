@@ -122,7 +122,7 @@ TEST_F(Retries, RequestsWithNoKeyAreNeverJoined) {
 bool is_replayed_to_a_retry(const Response& response) {
   bool replayed = false;
   join_retry([](const Answer&) {}, [&](const Answer& answer) { replayed = answer.reply.replayed; },
-             Format::kFifth)({.verdict = Verdict::kReplied, .reply = {false, response}});
+             test::tested_format())({.verdict = Verdict::kReplied, .reply = {false, response}});
   return replayed;
 }
 

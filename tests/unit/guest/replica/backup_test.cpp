@@ -159,6 +159,9 @@ TEST_F(ForkedBackups, RefuseOnlyUnknownKeysThatTheOriginalMayHaveTaken) {
   }
   EXPECT_EQ(ask(copy, uuid_at(VirtualTime(kLater + 5min + 1ms)), true).number(), 2);
   EXPECT_EQ(ask(copy, "unknown", false).number(), 3);
+  if (!format_rules::doubts_keys_of_fast_clocks(spec_.format)) {
+    EXPECT_EQ(ask(copy, uuid_at(VirtualTime(kLater + 1ms)), true).number(), 4);
+  }
 }
 
 TEST_F(Backups, KeepTheTimeThatIsLeftOfASleep) {

@@ -116,6 +116,16 @@ TEST_F(Overload, RefusesNothingOfASteadyLoadForAQueueThatPasses) {
   }
 }
 
+TEST_F(Overload, ASlowdownThatIsTooBriefForACutIsSoonOver) {
+  run(5s, 0.5);
+  run(600ms, 0.5, 0.25);
+  ASSERT_EQ(cuts_and_lifts(), 0u);
+  run(5s, 0.5);
+  EXPECT_EQ(run(1s, 0.5).refused, 0);
+  run(3s, 0.3);
+  EXPECT_EQ(run(1s, 0.3).p99, usual_p99);
+}
+
 TEST_F(Overload, ACutForHostsThatWereSlowOnlyBrieflyIsSoonOver) {
   run(5s, 0.5);
   run(1200ms, 0.5, 0.25);

@@ -96,6 +96,30 @@ TEST(ReleaseGate, LetsGoSoonAfterALoneStallWhileTheBudgetLasts) {
   EXPECT_EQ(guest.last_wait(), 0ns);
 }
 
+TEST(ReleaseGate, DoublesItsHoldToTheTickForEachSlipThatSoonFollows) {
+  BusyGuest guest({});
+  for (const Duration hold : {32ms, 64ms, 128ms, 256ms, 512ms, 1024ms, 2048ms, 4096ms, 4096ms}) {
+    guest.run_for(128ms + hold, stalling(guest.now, 100ms));
+    ASSERT_EQ(guest.last_wait(), 128ms);
+    guest.run_for(8ms, late_by(0ms));
+    ASSERT_EQ(guest.last_wait(), 0ns);
+  }
+}
+
+TEST(ReleaseGate, HoldsAChargedSlipForFourSecondsJustIfOver16BitsAreOwed) {
+  for (const auto& [bits, hold] : {std::pair{0, 32ms}, {17, 4096ms}}) {
+    SlipBudget budget({}, {});
+    LeakMeter meter({});
+    meter.owe_at_least(at(time_to_pay_off(bits)));
+    ReleaseGate gate({}, budget, SlipKind::kLateStep, &meter);
+    gate.advance(at(0ms), {.settled = at(0ms)});
+    meter.on_try(LeakQuestion::kStep, 1, at(0ms), 0);
+    gate.advance(at(8ms), {});
+    EXPECT_EQ(gate.rung(at(hold)), 1u);
+    EXPECT_EQ(gate.rung(at(hold + 8ms)), 0u);
+  }
+}
+
 TEST(ReleaseGate, KeepsTheDeadlineThroughOutagesThatComeAsOftenAsTheyArePaidOff) {
   const Timing timing;
   BusyGuest guest(timing);
