@@ -41,7 +41,7 @@ Also, `promises.roll` started only from format 3. `promises.roll.from-format-4` 
 | `Listening.ResultsThatNobodyWaitsForAreKept…` | All results in format 5, and the old limit before it | Stricter |
 | `PaymentsSettings.DropsTheOldestPaymentAndReleasesItsMoney` | The balance, as well as what is held | Stricter |
 | `test_a_handler_that_fails_costs_its_request_and_says_why` | 502 and its body, where it checked only a body | Stricter |
-| `ForkedBackups.RefuseOnlyUnknownKeysThatTheOriginalMayHaveTaken` | 423 at five minutes, and service 1 ms later | As strict in format 5. In format 4 it no longer tries a key of just after the restore. |
+| `ForkedBackups.RefuseOnlyUnknownKeysThatTheOriginalMayHaveTaken` | 423 at five minutes, and service 1 ms later | As strict in format 5. Format 4 has its old demand again. |
 | `test_a_call_that_is_open_at_a_move_gets_its_true_409_and_is_sent_once` | The same 409 and one sending, but as no decline | As strict |
 | `AForcedRecoveryThatNoDiskHeardOf.SuspendsTheGuestIfAFollowerRemembers…` | In two tests: a refusal if that follower was up, and a suspension if it comes later | As strict |
 | The fixture `ANamesake` | The same, after an empty rebuild | As strict |
@@ -53,7 +53,7 @@ Also, `promises.roll` started only from format 3. `promises.roll.from-format-4` 
 
 | test | change | verdict |
 | --- | --- | --- |
-| `RollingUpgrade` | It also runs from format 4, rolls the archiver, and skips `a1` in the status's list of old nodes. | As strict. Nothing checks that the list names an old archiver. |
+| `RollingUpgrade` | It also runs from format 4, rolls the archiver, and skips `a1` in the status's list of old nodes. | As strict. The list must now name an old archiver too. |
 | `sim.new-format`, and the unit tests in older formats | For a while they had 50 seeds from format 3, and no run in format 4. Now each format has 100 seeds and a run. | Stricter |
 | The simulator's `Custody` | It counts the machines' own zones. | Stricter |
 | `SeatModel` | It also has mates among three seats, and two pairs. | Stricter |
@@ -102,6 +102,30 @@ Also, `promises.roll` started only from format 3. `promises.roll.from-format-4` 
 | The test of Go's `io.ReadAll` | It moved to `languages.servers`. It is new. | Stricter. For a while it checked only a length. It has its checksum again, and two more sizes. |
 | `test_an_upgrade_waits_for_after_func…` | Its guest uses `tercet.Serve`, and not `http.Serve`. It is new. | Its checks are the same, and by its author's word it passes either way. The test of a moved timer has `http.Serve`, but tries no deadline. |
 
+## Files that those readings did not name
+
+A fifth model read each change to an existing case or helper in these.
+
+| file | change | verdict |
+| --- | --- | --- |
+| `test_rolling_upgrade.py` | It dropped `a1` from the status before comparing. | Was less strict. **Restored**: the list must be exact, with the archiver. |
+| `backup_test.cpp` | `ForkedBackups` no longer tried a key of just after the restore. | Was less strict. **Restored** before format 5. In 5 that demand was the bug. |
+| `backup_test.cpp` | `SmallBackups`' open test is plain, and first adds the room that its file lacks. | The scene changed with [the mend](bugs/small-guests-backup-is-refused.md). It demands that the room is counted, but not that a controller adds it. |
+| `retry_test.cpp` | `JoinedRetry` named format 5 in every run. | Was less strict, since what counts as a refusal goes by the format. **Restored**: it has the tested one. |
+| `archived_calls_test.cpp` | In format 3 a large request may take over 50 ms (K138). | It had no upper limit there. It now has 300 ms. |
+| `keys_test.cpp` | An honest retry changes a nonce, and no signature. | **Less strict**, by design: see above. |
+| `promises/payments.py` | `--accept-keys` for `--release` | **Less strict**, as above. Not restored: the episode would wait five minutes. |
+| `shoppers.cpp` | `check_fork` and `repeat_all` skip orders with `only_of`. | As strict for clients' orders. Only the checker's own questions have that, and they are for a guest that may be gone. |
+| `custody.cpp` | It demands two real zones too. | Stricter. It now counts mates by the product's own function, but the zones by the machines'. |
+| `listen_test.cpp`, `payments_test.cpp` | All results in format 5, and the balance of a dropped payment | Stricter. Both asserted a bug. |
+| `seat_model_test.cpp` | More zonings | Stricter: every old one is among them. |
+| `fleet_stories.cpp` | The costs of CPU have a factor. | As strict with 1, and 2 is K125 put back. |
+| `stories.cpp`, `upgrades_story.cpp`, `tested_format.h` | Each older format is run. `key-far-under-the-strain-briefly` is deleted. | Stricter. The whole hour runs in its place. |
+| `outbound_caller_test.cpp`, `outbound_calls_test.cpp`, `sibling_calls_test.cpp` | Room is asked for by size, and released by a call's number. | As strict: no assertion changed. |
+| `test_destructive_commands.py`, `restores_story.cpp` | A helper is shared. | As strict |
+| `replica/driver.cpp`, `bookkeeper.c` | New helpers, routes and answers | As strict. The old routes do what they did. |
+| `planted/bugs.toml` | Three edits follow their code, and five are new. | As strict: each plants the same fault. |
+
 ## Sentences that might weaken a promise
 
 A model that wrote none of these compared each with 7e8ce1c3.
@@ -136,4 +160,5 @@ A model that wrote none of these compared each with 7e8ce1c3.
 | `retry-after-is-answered-for-ever` | 1 | Its guest frees a key by `no-store`. | `cluster.keys` |
 | `tenant-is-told-to-stop-its-guest` | 2 | It waits for format 4. A copy that waits for 5 exits 0. | `cluster.true_words` |
 | `overlap-waits-for-a-long-report` | 1 | It relies on the template's `overlap`. A copy that deploys with `--overlap` exits 0. | `languages.tellers` |
-| `waiting-go-transaction-loses-deposits`, `old-program-keeps-a-replaced-secret`, `old-rust-program-eats-new-timers` | 2 | The same | `languages.tellers`, `DrainingProgram` |
+| `old-program-keeps-a-replaced-secret`, `old-rust-program-eats-new-timers` | 2 | The same. Copies exit 0 with `overlap = true`, as 0.2.0 wrote it. | `languages.tellers`, `DrainingProgram.LeavesEveryTimerToTheNewOne` |
+| `waiting-go-transaction-loses-deposits` | 2 | Even with `overlap` its upgrade is refused, since a mutex is held across a call. 0.2.0 promised that overlap (P94), so this is a known issue, and [the price of a mend](locks-and-jobs-in-an-overlap.md). | `test_a_go_transaction_that_waits_for_a_mutex_loses_nothing_to_an_upgrade`. The test before it overlaps, by a lock that is not seen. |

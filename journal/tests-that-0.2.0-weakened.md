@@ -13,30 +13,46 @@ An outside reading of 7e8ce1c3 listed the fault tests that had been loosened sin
 | K132 | After slow disks a guest is back on rung 0, and replies within 53 ms. | It **failed** 3 times of 3 on real processes. Since [a mend](bugs/ladder-strands-a-guest.md) it has passed twice of two. | `AMinuteAfterSlowDisks.AGuestIsBackOnRungZero` demands the rung in simulated time, and failed before that mend. `SlowDisks` and `comes-down` stay less strict, since there a busy machine decides the debt. |
 | K134 | Two slow disks move over 50 of a scheduled guest's medians, round after round. | **Fails**, 3 times of 3: within 60 s, twice no median moved, and once the rung stayed high. | `AMinuteAfterSlowDisks.OpenBugTheyMoveTheMedianAgain`, in simulated time, and a known issue (K96) |
 | K138 | The archive's batches, for a guest of format 3 | Two tests pass. The third **fails**: a lone request of 512 KiB waits for the period of 250 ms. | They run in formats 3, 4 and 5, where they ran only in 4. That one demand is expected to fail in 3, and is a known issue. Its cause is not traced. |
+| K126 | No lost gateway makes a call fail. | **Fails**, 5 times of 5: the bank approves, and the guest is told "unknown". | `test_a_charge_that_the_bank_approves_after_its_gateway_has_died_is_approved`, and a known issue (K26). `no-invented-failure` keeps its excuse, since there only chance has a kill meet a call. |
+| K127 | `key-through-two-hosts` must get 256 bits. | Passes, after 1,595 simulated seconds. | As it was. It takes 330 s of CPU, where 128 bits took 49. |
+| K130 | All slips together pass the burst by at most 7. | **Fails** in seed 145 of 200, in `same-slips` and `same-slips-with-calls`: 14 slips in 6.4 s. With a straggler or a seat down, all 200 pass. | Those last two are as they were. The stories that delay any hosts keep 13. `sim.open-bug.slips-of-several-kinds` is the old `same-slips`, and a known issue. It tries up to 2,000 seeds, so shifted draws do not hide the bug. |
+| K136 | A guest whose fourth replica is being built pauses for at most 2 s. | **Fails** | `sim.open-bug.large-guest-loses-two` already showed that, and it is a known issue (K86). The promise check still leaves such guests out, since only chance brings them about. |
+| K139 | A new gateway forgives no debt. | **Fails**: a gateway that is lost just after a later try of a slip takes that try's half bit with it. The next one ignores the controller's report, which has no more slips than the log. | `OneHostsBits.OpenBugOutliveAGatewayThatIsLostAmidASlip`, and a known issue. It also demands that under one bit is lost. `nothing-forgiven` still allows 8. |
 
 ## Run as they were, and not put back
 
 | row | test | result as it was | why not |
 | --- | --- | --- | --- |
 | K123 | `test_a_very_large_guest_loses_two_hosts_in_a_row`, less its wait for a reserve | It passed once. Three at once on two cores paused for 1.0, 1.6 and 2.1 s. | A busy machine decides it, with a mark or without. `sim.open-bug.large-guest-loses-two` shows the bug every time, and is the old `middling-guest-loses-two`. The runs of `sim.huge` were for the deleted reserve, and those of `sim.large` have the same stories. |
-| K127 | `key-in-a-rush` must get 256 bits | Fails, with 156. | It demands that an attack succeed, so it fails because less leaks. 128 bits are a whole key, and the leak is a known issue. `key-through-two-hosts` passes with 256, but took 430 s and not 49, which a busy machine could stretch past its time limit. |
-| K130 | All slips together pass the burst by at most 7 | Seed 76 fails, of 100, in `same-slips` and `same-slips-with-calls`. Two other stories pass. | The 7 was the point of suspension, which was deleted. The promise is now in bits. The test is less strict all the same. |
 | K133 | With two slow hosts, the last median is late | Passes with `--release at-once`, where it never changed. Fails with the schedule. | The old test is wrong there: the rung's grace covers the slow hosts, so they propose the earliest time, and that is the median. The new one allows just that, and demands the debt for it. |
 | K142 | Go's busy workers at the default speed, with no retries | It passed 5 times of 5. Three at once on two cores, 6 of 9 got a 503. | A busy machine decides it: hosts that cannot keep up with the guest shed its requests. |
+
+## Replaced, because the old test was wrong
+
+The model that argues this also wrote the new tests of K127, K131, K135 and K143's slowdown. Nobody else has read those yet.
+
+| row | the old demand | why it is wrong | in its place |
+| --- | --- | --- | --- |
+| K127 | `key-in-a-rush` gets 256 bits in five minutes. | It is a control, and fails because the meter lets less leak: an hour gives 240. | `sim.key-in-a-long-rush` must get 256 through the same two hosts, which takes 73 minutes. `sim.key-in-a-rush-of-three`, which the meter does not slow, must get them in five. |
+| K131 | A rung is held for 250 ms for each slip owed, up to 8 s. | That was the length of a hold before the meter. The manual of 0.2.0 has other lengths, and `comes-down` and `LetsGoSoonAfterALoneStallWhileTheBudgetLasts` demand those. | `ReleaseGate.DoublesItsHoldToTheTick…` and `HoldsAChargedSlipForFourSeconds…` demand the manual's lengths to the tick, where the old rule had 1.5 s of slack. On real processes the short holds go unchecked, since a status is too old to show them. |
+| K135 | In the short check, two slow hosts move a scheduled probe's median. | If a busy machine makes the probe slip first, its grace rightly covers the delay. | `AScheduledProbe` has the same deadline, delay, rate and least shift, in simulated time. The long check has the old episode. |
+| K136 | A time is the median of three proposals, or of two equal ones. | Four seats make four proposals, and the status does not say which came after the decision. | With three seats the rule is as it was. |
+| K139 | Each slip adds to the debt without end, and a report is at most 1.5 s old. | Suspension used to cap the debt, and now `most_debt` does. A paused leader misses reports. | The rule has that cap, and goes by the gateway's own clock. |
+| K143 | A slowdown of 600 ms gets a cut. | That cut refused requests which the hosts could serve. | `ASlowdownThatIsTooBriefForACutIsSoonOver` is the old test, but demands no cut. |
+| K143 | `restore --site` restores every guest. | It must not replace one that a move has just restored. | Only that refusal is allowed, in those episodes. |
+| K143 | A stream of four single rows fails, if its source closes and then throws. | Node 20 gives the four bytes as a whole body too. | The other seven cases |
+
+The rest of K143 is **not settled**. The napping guest's test has its old limits, but runs only in the quiet phase. Its guest hoarded 17 results of 1 MiB, and 34 on hosts that were denied 70% of their CPU, where the manual allows 16 MiB. That is a known issue.
+Neither run passed the test's 40, so no test is expected to fail.
 
 ## Only read
 
 | row | verdict |
 | --- | --- |
-| K126 | Less strict, and it excuses a bug: K26, a known issue. The old rule would fail whenever a kill happened to meet a call, so it can have no mark. |
-| K131, K139 | Less strict. They follow the meter's rules, which replaced those of the ladder that they checked. The 8 bits that a change of gateway may forgive are a real gap, within the known issue of gateways' failures. |
 | K129 | Nothing to put back: the story is as it was, and guards against the return of a slowdown for overruns. It has no control, so nothing shows that it could fail. Whether the spy's clock understates a leak was not checked. |
-| K135 | Less strict. A busy machine can put the guest on a rung that covers the slow hosts. The 50 late medians are still demanded with `--release at-once`, and the long run has the scheduled probe. |
-| K136 | The old rule knew no fourth seat. With three it is as strict. Leaving out guests whose fourth replica is being built excuses K86, a known issue. |
 | K137 | The old rule was wrong: a copy carries out what was saved but unanswered, at its own time. |
 | K140 | [The old test was wrong](bugs/a-snapshot-of-a-half-undone-crash.md). It skips only snapshots that no host takes. |
 | K141 | [Each old scene was wrong](forty-one-seeds.md): it had no lawful placement, or its control could show nothing, or it gave its own request up. The one more move is allowed only after a race. |
-| K143 | The site's one refusal protects a guest that a move has restored. The 600 ms have a new test, which demands that nothing be refused. Node agrees on the stream. The napping guest's 86 results are not traced, and only a busy machine shows them. |
 
 ## K144: names that have gone
 

@@ -1,6 +1,6 @@
 # Example ledger holds money for ever
 
-Script: `example-ledger-holds-money-for-ever`
+Script: `example-ledger-holds-money-for-ever`. K19.
 
 Found by: a model's outside check of the limits that the documents admit, at 7e8ce1c3.
 

@@ -1,6 +1,6 @@
 # Go flushes a reply inside a transaction
 
-Script: `go-flushes-a-reply-inside-a-transaction`
+Script: `go-flushes-a-reply-inside-a-transaction`. K12.
 
 Found by: a model's outside check of the limits that the documents admit, at 7e8ce1c3.
 

@@ -1,6 +1,6 @@
 # Javascript 500 keeps a payment
 
-Script: `javascript-500-keeps-a-payment`
+Script: `javascript-500-keeps-a-payment`. K29.
 
 Found by: a model's outside check of the limits that the documents admit, at 7e8ce1c3.
 

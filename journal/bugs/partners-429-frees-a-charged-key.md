@@ -1,6 +1,6 @@
 # A partner's 429 freed a charged key
 
-Script: `partners-429-frees-a-charged-key`
+Script: `partners-429-frees-a-charged-key`. K28.
 
 Found by: a model's outside check of the limits that the documents admit.
 

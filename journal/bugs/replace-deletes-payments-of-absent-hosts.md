@@ -1,6 +1,6 @@
 # replace-deletes-payments-of-absent-hosts
 
-Script: `replace-deletes-payments-of-absent-hosts`
+Script: `replace-deletes-payments-of-absent-hosts`. K1.
 
 Found by: a model's outside check of the limits that the documents admit, at 7e8ce1c3.
 

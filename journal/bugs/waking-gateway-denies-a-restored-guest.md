@@ -1,6 +1,6 @@
 # A waking gateway denied a restored guest
 
-Script: `waking-gateway-denies-a-restored-guest`
+Script: `waking-gateway-denies-a-restored-guest`. K24.
 
 Found by: a model's outside check of the limits that the documents admit.
 
