@@ -13,7 +13,7 @@ The options below were reasoned. Only those in bold were built.
 
 A handler may sleep before it books, and then all 60 results would be let in on the same room. So large results that no commit has followed count against it, for up to 10 s, and only while the program has a wake-up within that time. That needs no timer of the engine's, and a program that gathers all its results first cannot hang by it.
 
-A handler may also await a GET before it books. That call then takes over the result's reservation, and the result's room counts as taken until the call ends. Its own result never waits for room, so none can wait on another for ever. A result is handed on four times at most, or a long poll would keep the reserve for good.
+A handler may also await a GET before it books. That call then takes over the result's reservation, and the result's room counts as taken until the call ends. Its own result [waits for room too](bugs/fetched-receipts-overrun-the-reserve.md), but never for another call's, so none can wait on another for ever. A result is handed on four times at most, or a long poll would keep the reserve for good.
 
 | an entry of the agenda that cannot be put off | |
 | --- | --- |

@@ -406,6 +406,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [guest-is-unarchived-while-one-archiver-is-lost](guest-is-unarchived-while-one-archiver-is-lost.md)
 - [A hanging merchant failed a bank's answers](hanging-merchant-fails-a-banks-answers.md)
 - [A held call charged a cancelled order](held-call-charges-a-cancelled-order.md)
+- [Fetched receipts overran the store's reserve](fetched-receipts-overrun-the-reserve.md)
 - [Held strangers reach a guarded program](held-strangers-reach-a-guarded-program.md)
 - [History misses files and answers](history-misses-files-and-answers.md)
 - [Hono redirected to the guest's name](hono-redirects-to-no-host.md)

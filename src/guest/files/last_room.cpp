@@ -26,11 +26,15 @@ size_t LastRoom::pages_to_book(const NodeTable& nodes, size_t result_size, size_
 }
 
 // An earlier result may need no booking. It holds this one up only for a program that soon wakes.
-bool LastRoom::has_room_for_result(FileSystem& files, size_t size, size_t reserved,
+bool LastRoom::has_room_for_result(FileSystem& files, uint64_t call, size_t size, size_t reserved,
                                    uint64_t wakes_at, size_t queued) const {
   size_t owed = queued * margin_of(files.nodes());
   for (const Unbooked& result : unbooked_) owed += wakes_at <= result.until ? result.pages : 0;
-  for (const Carrier& carrier : carriers_) owed += carrier.pages;
+  if (is_carrier(call)) {
+    size += std::ranges::lower_bound(carriers_, call, {}, &Carrier::call)->pages * kBlockSize;
+  } else {
+    for (const Carrier& carrier : carriers_) owed += carrier.pages;
+  }
   return !lacks_room(files, owed + pages_to_book(files.nodes(), size, reserved));
 }
 
@@ -57,7 +61,7 @@ void LastRoom::on_result(uint64_t call, size_t size, uint64_t now) {
   in_hand_ = {call, size >= kBlockSize ? size / kBlockSize + 2 : 0};
   if (is_carrier(call)) {
     const auto carrier = std::ranges::lower_bound(carriers_, call, {}, &Carrier::call);
-    in_hand_ = *carrier;
+    in_hand_ = {call, carrier->pages + in_hand_->pages, carrier->links};
     carriers_.erase(carrier);
   }
   std::erase_if(unbooked_, has_lapsed);

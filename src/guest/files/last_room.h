@@ -5,7 +5,8 @@
 // of room. Forty are booked, and the rest wait until keys are deleted or the quota is raised.
 //
 // A handler may make a call that only reads, between a result and its booking. That call *carries*
-// the result: the StoreReserve awaits it too, and the result's room stays taken meanwhile.
+// the result: the StoreReserve awaits it too, and the result's room stays taken meanwhile. Its own
+// result may be the receipt, and so waits for room too, but never for another carrier's.
 //
 // All of this follows from the guest's own acts and its files, and is free of charge.
 #pragma once
@@ -23,12 +24,14 @@ class LastRoom {
  public:
   // `reserved` is StoreReserve::blocks(). `wakes_at` is when the program will run again if it is
   // given nothing. `queued` results have been let in, and await an old program's turn.
-  bool has_room_for_result(FileSystem& files, size_t size, size_t reserved, uint64_t wakes_at,
-                           size_t queued) const;
+  bool has_room_for_result(FileSystem& files, uint64_t call, size_t size, size_t reserved,
+                           uint64_t wakes_at, size_t queued) const;
   // Whether it may be the booking of a handler that has slept, and so may use the StoreReserve.
   bool expects_booking(uint64_t now) const;
   // Whether the last result is unbooked, and a call that only reads may carry it.
   bool may_be_carried() const;
+  // Whether the last result is a carrier's, and no commit or call has followed it.
+  bool holds_carried_result() const { return in_hand_ && in_hand_->links > 0; }
   bool has_carriers() const { return !carriers_.empty(); }
   bool is_carrier(uint64_t call) const;
 

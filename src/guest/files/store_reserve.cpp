@@ -89,11 +89,20 @@ uint64_t StoreReserve::results_in_mean() const {
 
 // The result enters the mean with a size of zero, and on_commit() adds its true size. So results
 // that are booked together, or not at all, count rightly too.
-void StoreReserve::on_result_delivered(uint64_t call) {
-  release(call);
+void StoreReserve::add_empty_sample() {
   ++results_;
   mean_booking_ -= mean_booking_ / results_in_mean();
   awaits_sample_ = true;
+}
+
+void StoreReserve::on_result_delivered(uint64_t call) {
+  release(call);
+  add_empty_sample();
+}
+
+// Another booking may have taken this result's sample while it was being carried.
+void StoreReserve::on_carried_booking() {
+  if (!awaits_sample_) add_empty_sample();
 }
 
 void StoreReserve::release(uint64_t call) {

@@ -57,6 +57,8 @@ class StoreReserve {
   }
   bool is_booking() const { return is_booking_; }
   void on_other_work() { is_booking_ = false; }
+  // Comes before the on_commit() that books a carried result.
+  void on_carried_booking();
   // `bytes` is the size of its writes.
   void on_commit(size_t bytes);
 
@@ -66,6 +68,7 @@ class StoreReserve {
  private:
   size_t blocks_for(size_t bookings) const;
   uint64_t results_in_mean() const;
+  void add_empty_sample();
 
   std::vector<uint64_t> open_calls_;  // In ascending order.
   uint64_t results_ = 0;

@@ -155,9 +155,8 @@ bool Process::run(VirtualTime horizon, uint64_t limit) {
 
 bool Process::can_take_result(uint64_t call, size_t size, uint64_t wakes_at, size_t queued) const {
   if (context_.manages_last_room() && context_.reserve.awaits(call) &&
-      !context_.marks.last_room.is_carrier(call) &&
       !context_.marks.last_room.has_room_for_result(
-          *context_.files, size, context_.reserve.blocks(context_.files->nodes()), wakes_at,
+          *context_.files, call, size, context_.reserve.blocks(context_.files->nodes()), wakes_at,
           queued))
     return false;
   return !context_.server || context_.server->sockets.has_room_for_result(

@@ -93,6 +93,8 @@ files::Outcome<> commit(ProcessContext& context, files::Transaction& transaction
   if (is_managed && last_room.expects_booking(context.uptime()))
     context.files->nodes().keep_free(0);
   const files::Outcome<> outcome = transaction.commit(context.calendar_time());
+  if (outcome && is_managed && is_booking && last_room.holds_carried_result())
+    context.reserve.on_carried_booking();
   if (outcome) context.reserve.on_commit(size);
   if (outcome && is_managed) last_room.on_commit(transaction.pages_taken(), is_booking);
   last_room.set_in_timer(false);

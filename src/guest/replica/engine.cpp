@@ -362,8 +362,8 @@ bool Engine::can_take_result(uint64_t call, size_t size) const {
 bool Engine::can_take_waiting_result() const {
   if (waiting_results_.empty()) [[likely]]
     return false;
-  const auto& [call, input] = waiting_results_.all().front();
-  return can_take_result(call, input.rest.size());
+  const WaitingResults::Waiting& first = waiting_results_.all().front();
+  return can_take_result(first.call, first.input.rest.size());
 }
 
 bool Engine::takes_up_waiting_result() const {
@@ -847,7 +847,8 @@ void Engine::take_result(const CallResult& result, InputId id, SharedBytes encod
           "[tercet: results wait for room in the store. Delete some keys, or raise --data-mib.]\n",
           now);
     }
-    return waiting_results_.add(call, id, now, encoded.view());
+    return waiting_results_.add(call, process().marks().last_room.is_carrier(call), id, now,
+                                encoded.view());
   }
   if (result.response.status != 0)
     plain_.brake.value.on_answer(plain_.calls, limits().many, call, now);

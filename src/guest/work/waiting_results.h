@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <utility>
 
 #include "guest/work/inbox.h"
 
@@ -19,24 +20,28 @@ class WaitingResults {
   struct Waiting {
     uint64_t call = 0;
     Inbox::Batch input;
+    bool is_carrier = false;  // See LastRoom. The others may be waiting for its room.
 
-    TERCET_FIELDS(call, input)
+    std::pair<bool, uint64_t> turn() const { return {!is_carrier, call}; }
+    TERCET_FIELDS(call, input, is_carrier)
   };
 
   const std::deque<Waiting>& all() const { return results_; }
   bool empty() const { return results_.empty(); }
   bool has(uint64_t call) const {
-    return std::ranges::binary_search(results_, call, {}, &Waiting::call);
+    return std::ranges::binary_search(results_, std::pair(false, call), {}, &Waiting::turn) ||
+           std::ranges::binary_search(results_, std::pair(true, call), {}, &Waiting::turn);
   }
   bool bars_calls() const { return bytes_ > kMostBytes / 2; }
   // The gateway then keeps further results, and refuses requests.
   bool is_full() const { return bytes_ > kMostBytes; }
 
-  void add(uint64_t call, InputId id, VirtualTime now, ByteView encoded) {
+  void add(uint64_t call, bool is_carrier, InputId id, VirtualTime now, ByteView encoded) {
     bytes_ += encoded.size();
     // A slice would keep its whole batch alive.
-    results_.insert(std::ranges::upper_bound(results_, call, {}, &Waiting::call),
-                    {call, {id, now, SharedBytes(Bytes(encoded))}});
+    Waiting result{call, {id, now, SharedBytes(Bytes(encoded))}, is_carrier};
+    const auto place = std::ranges::upper_bound(results_, result.turn(), {}, &Waiting::turn);
+    results_.insert(place, std::move(result));
   }
   Inbox::Batch take_first() {
     Inbox::Batch input = std::move(results_.front().input);
@@ -50,7 +55,7 @@ class WaitingResults {
  private:
   static constexpr size_t kMostBytes = 32 << 20;
 
-  std::deque<Waiting> results_;  // In the order of their calls.
+  std::deque<Waiting> results_;  // In the order of their turns.
   uint64_t bytes_ = 0;
 };
 

@@ -3,9 +3,9 @@
 // and /purge deletes up to 1,000. From /hoard on, a timer stores all that it can, and from /spool
 // on it writes all that it can to a file. A bank's answer "taken..." deletes the last record, and
 // "bulky" is booked with 60 kB. With $SLEEP it books only once no event has come for 10 ms.
-// With $LOOKS_UP it first awaits a GET. An answer "check" is not booked, but followed by the
-// charge, and "declined" is not booked at all. From /report on, a stored timer stores all that it
-// can.
+// With $LOOKS_UP it first awaits a GET, and books its body too. An answer "check" is not booked,
+// but followed by the charge, and "declined" is not booked at all. From /report on, a stored timer
+// stores all that it can.
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -15,7 +15,7 @@ enum { kMostCalls = 16384, kRecordSize = 600 };
 
 static uint64_t asker[kMostCalls];
 static uint32_t records;
-static char zeros[kRecordSize + (64 << 10)];
+static char zeros[kRecordSize + (192 << 10)];
 
 static int book(size_t extra) {
   const uint32_t key = ++records * 2654435761u;
@@ -68,7 +68,7 @@ static bool takes_detour(const tercet_event* result) {
   const uint64_t request = asker[result->id % kMostCalls];
   const size_t receipt = looked_up_for[result->id % kMostCalls];
   if (receipt > 0) {
-    answer(request, book(receipt - 1));
+    answer(request, book(receipt - 1 + result->body.size));
   } else if (tercet_equals(result->body, "declined")) {
     answer(request, 402);
   } else if (tercet_equals(result->body, "check")) {

@@ -101,9 +101,9 @@ class OutgrownReserveOfCallers : public OutgrownReserve {
  protected:
   OutgrownReserveOfCallers() : OutgrownReserve({"LOOKS_UP=1"}) {}
 
-  void answer_look_ups() {
+  void answer_look_ups(const Response& response = {200}) {
     for (; answered < shop.outputs_of(OutputKind::kCall).size(); shop.run_for(1s))
-      shop.deliver(CallResult{++answered, {200}});
+      shop.deliver(CallResult{++answered, response});
   }
 
   uint64_t answered = kEarly + kLate;
@@ -116,6 +116,53 @@ TEST_F(OutgrownReserveOfCallers, LetsInNoMoreResultsThanCanBeBooked) {
   raise_quota(shop, {"LOOKS_UP=1"});
   answer_look_ups();
   expect_all_booked();
+}
+
+TEST_F(OutgrownReserveOfCallers, FetchedReceiptsWaitForALargerQuota) {
+  answer_all({200, "", "approved"});
+  answer_look_ups({200, "", receipt});
+  EXPECT_THAT(shop.log(), testing::HasSubstr("results wait for room"));
+  shop.restore();
+  raise_quota(shop, {"LOOKS_UP=1"});
+  expect_all_booked();
+}
+
+// The charges that wait count the room of the look-ups that wait, and must not keep those waiting.
+TEST_F(OutgrownReserveOfCallers, AFetchedReceiptWaitsBehindNoCharge) {
+  answer_all({200, "", receipt});
+  answer_look_ups({200, "", receipt + receipt});
+  const auto answered_payments = [this] {
+    return std::ranges::count_if(payments, [this](InputId id) { return !!shop.reply_to(id); });
+  };
+  const auto before = answered_payments();
+  shop.set_terms({.keeps_running = true});
+  EXPECT_EQ(shop.upgrade(spec_with_quota(3, {"LOOKS_UP=1"})), "");
+  shop.run_for(1s);
+  EXPECT_GT(answered_payments(), before);
+}
+
+TEST(LastRoom, ABurstOfFetchedReceiptsKeepsTheNextFromChargingMoreThanFits) {
+  Driver shop("bookkeeper", spec_with_quota(4, {"LOOKS_UP=1"}));
+  shop.ask({"/note"});
+  const Bytes receipt(60'000, 'r');
+  std::vector<InputId> payments;
+  size_t answered = 0;
+  const auto pay = [&](int cards, ByteView fetched) {
+    for (int card = 0; card < cards; ++card) payments.push_back(shop.send({"/pay"}));
+    for (shop.run_for(1s); answered < shop.outputs_of(OutputKind::kCall).size(); ++answered) {
+      const Output call = shop.outputs_of(OutputKind::kCall)[answered];
+      const bool fetches = decode<Call>(call.payload.view()).value().request.method == "GET";
+      shop.deliver(CallResult{call.id, {200, "", fetches ? fetched : "approved"}});
+      shop.run_for(100ms);
+    }
+  };
+  pay(1, "");
+  pay(40, receipt);
+  pay(40, receipt);
+  for (const InputId payment : payments) {
+    ASSERT_TRUE(shop.reply_to(payment));
+    EXPECT_THAT(shop.reply_to(payment).value().status, testing::AnyOf(200, 503));
+  }
 }
 
 TEST(LastRoom, IsKeptWhileAHandlerAwaitsAGetBeforeItBooks) {
