@@ -1,9 +1,7 @@
 """Open bugs of the operator's commands."""
 
-import concurrent.futures
-
 from going_back import GoingBack, etcd_for
-from harness import fresh_key, request, tercet, wait_until, wasm
+from harness import tercet, wait_until, wasm
 from open_bugs import demand, open_bug
 from test_rolling_upgrade import LAST_RELEASE
 
@@ -26,26 +24,6 @@ class Operator(GoingBack):
         cluster.up()
         wait_until("it is judged", lambda: cluster.guest("shop")["state"] == "serving" or "older" in cluster.guest("shop")["reason"])
         demand(cluster.guest("shop")["state"] != "serving", "it serves with one of two payments")
-
-    @open_bug
-    def test_no_stranger_whom_an_upgrade_holds_reaches_the_program_that_has_a_token(self):
-        cluster = self.start(hosts=3)
-        url = self.open_shop("shop")
-        self.bank.held.add(1)
-        self.charge(1, fresh_key() | {"Prefer": "respond-async"})
-        wait_until("the bank has a call, which holds the upgrade up", lambda: self.bank.arrivals)
-        with concurrent.futures.ThreadPoolExecutor(64) as pool:
-            upgrade = pool.submit(cluster.run, "upgrade", "shop", wasm("mirror"), "--discard-memory", "--caller-token=next")
-            asked = []
-
-            def is_one_held():
-                asked.append(pool.submit(request, "GET", url + "/echo"))
-                return concurrent.futures.wait(asked[-1:], timeout=1).not_done and cluster.guest("shop")["upgrading"]
-
-            wait_until("a request is held", is_one_held)
-            self.bank.answering.set()
-        upgrade.result()
-        demand(all(each.result().status != 200 for each in asked), "the new program answered a stranger")
 
     @open_bug
     def test_etcd_refuses_a_revoked_gateway(self):

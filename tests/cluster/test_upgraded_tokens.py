@@ -1,5 +1,6 @@
 """The callers' token of an upgrade counts from its takeover, though no controller is up to record that."""
 
+import concurrent.futures
 import subprocess
 
 from harness import TERCET, fresh_key, request, wait_until, wasm
@@ -40,3 +41,23 @@ class UpgradedTokens(ShopTest):
 
     def test_another_token(self):
         self.check_change_from("former")
+
+    def test_no_stranger_whom_an_upgrade_holds_reaches_the_program_that_has_a_token(self):
+        cluster = self.start(hosts=3)
+        url = self.open_shop("shop")
+        self.bank.held.add(1)
+        self.charge(1, fresh_key() | {"Prefer": "respond-async"})
+        wait_until("the bank has a call, which holds the upgrade up", lambda: self.bank.arrivals)
+        with concurrent.futures.ThreadPoolExecutor(64) as pool:
+            upgrade = pool.submit(cluster.run, "upgrade", "shop", wasm("mirror"), "--discard-memory", "--caller-token=next")
+            asked = []
+
+            def is_one_held():
+                asked.append(pool.submit(request, "GET", url + "/echo"))
+                return concurrent.futures.wait(asked[-1:], timeout=1).not_done and cluster.guest("shop")["upgrading"]
+
+            wait_until("a request is held", is_one_held)
+            self.bank.answering.set()
+        upgrade.result()
+        self.assertNotIn(200, [each.result().status for each in asked])
+        self.assertProblem(asked[-1].result(), 401)

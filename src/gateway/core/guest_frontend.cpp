@@ -130,7 +130,13 @@ void GuestFrontend::adopt(const GuestSpec& spec) {
 
 void GuestFrontend::reassign(const GuestSpec& spec, const Assignment& assignment) {
   // An upgrade takes effect here before etcd knows of its outcome.
-  if (spec.revision >= spec_.revision) adopt(spec);
+  if (spec.revision >= spec_.revision) {
+    adopt(spec);
+  } else if (spec.upgrade && upgrade_.is_of(*spec.upgrade)) {
+    GuestSpec present = spec_;
+    present.caller_token_hash = spec.upgrade->to.caller_token_hash;
+    adopt(present);
+  }
   tokens_.on_assignment(assignment);
   is_in_one_zone_ = assignment.is_in_one_zone;
   sequencer_.order_upgrade(spec_.upgrade);
@@ -206,13 +212,44 @@ void GuestFrontend::doubt_early_requests() {
       });
 }
 
+bool GuestFrontend::is_token_in_doubt() const {
+  if (!spec_.upgrade) [[likely]]
+    return false;
+  const Revision& coming = spec_.upgrade->to;
+  return coming.caller_token_hash != spec_.caller_token_hash && upgrade_.number < coming.number &&
+         (coming.number == inherited_upgrade_ ||
+          sequencer_.upgrades().is_imminent_or_logged(loop_.now()));
+}
+
+bool GuestFrontend::depends_on_upgrade(uint64_t token) const {
+  return token != 0 && is_token_in_doubt() &&
+         accepts_token(spec_, token) !=
+             accepts_token({.caller_token_hash = spec_.upgrade->to.caller_token_hash}, token);
+}
+
+void GuestFrontend::admit_undecided() {
+  if (!undecided_.has_unsealed() || is_token_in_doubt()) [[likely]]
+    return;
+  undecided_.give_up_unsealed(
+      [this](const ClientInput& sent, Await await, Respond respond, Arrival arrival) {
+        arrival.time = std::max(arrival.time, loop_.now());
+        admit(sent, await, std::move(respond), arrival, /*has_waited=*/true);
+      });
+}
+
 void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond, Arrival arrival) {
+  admit_undecided();
+  admit(sent, await, std::move(respond), arrival, /*has_waited=*/false);
+}
+
+void GuestFrontend::admit(const ClientInput& sent, Await await, Respond respond, Arrival arrival,
+                          bool has_waited) {
   if (arrival.token == kNoToken && !spec_.caller_token_hash.empty()) [[unlikely]] {
     CallerNamer namer;
     ClientInput checked = sent;
     if (const auto mark = namer.check_late(spec_, sequencer_.format(), checked)) {
       arrival.token = *mark;
-      return submit(checked, await, std::move(respond), arrival);
+      return admit(checked, await, std::move(respond), arrival, has_waited);
     }
   }
   const ClientInput input = as_logged(sent, await);
@@ -233,15 +270,17 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
   }
   if (await == Await::kClaimedReply) [[unlikely]]
     return take_claim(input.request.body, std::move(respond));
-  ++requests_;
+  if (!has_waited) ++requests_;
   if (sequencer_.deposed()) return refuse(Verdict::kUnavailable, kMoved);
   if (may_lack_its_token(spec_, sent, arrival.token)) return refuse(Verdict::kUnavailable, kNotNow);
-  if (arrival.token != 0 && !accepts_token(spec_, arrival.token)) return refuse_with(kNeedsToken);
+  const bool is_undecided = depends_on_upgrade(arrival.token);
+  if (!is_undecided && arrival.token != 0 && !accepts_token(spec_, arrival.token))
+    return refuse_with(kNeedsToken);
   const size_t size = input.request.body.size();
   if (size > max_body(spec_.format)) [[unlikely]]
     return refuse_with(kBodyOverFormat);
   pending_.note_overdue(round_down(now, spec_.timing.tick) - OverdueRequests::kAge);
-  if (pending_.join_original(input, await, respond, sequencer_.format())) {
+  if (!is_undecided && pending_.join_original(input, await, respond, sequencer_.format())) {
     TERCET_PROBE("gateway: a retry joined its original");
     return;
   }
@@ -257,9 +296,11 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
   if (hold() != Hold::kNone) return refuse(Verdict::kUnavailable, "the guest is being stopped");
   if (archive_.blocks_replies(now, arrival.token == kSiblingToken))
     return refuse(Verdict::kUnavailable, kNotNow);
-  if (pending_.full() || (is_large(size) && !pending_.has_room_for_large(size)))
+  PendingRequests& queue = is_undecided ? undecided_ : pending_;
+  if (queue.full() || (is_large(size) && !queue.has_room_for_large(size)))
     return refuse(Verdict::kUnavailable, "too many inputs are waiting");
-  if (!rate_limit_.take(now)) return refuse(Verdict::kRateLimited, "over the guest's rate limit");
+  if (!has_waited && !rate_limit_.take(now))
+    return refuse(Verdict::kRateLimited, "over the guest's rate limit");
   // What a held guest keeps is a backlog that no wait would end. A request adds nothing to it, as
   // it is dismissed with its batch, and a repeat must get its reply or its 409.
   const bool is_held = halt_reason_ && halt_voted_;
@@ -270,9 +311,8 @@ void GuestFrontend::submit(const ClientInput& sent, Await await, Respond respond
 
   // One that was passed on is dated at the end of its allowance, which may be yet to come.
   arrival.time = note_arrival(arrival.time == RealTime::max() ? now : arrival.time);
-  if (!pending_.has_unsealed() || arrival.time < round_down(now, spec_.timing.tick))
-    request_poll_();
-  pending_.add(input, await, std::move(respond), arrival);
+  if (!queue.has_unsealed() || arrival.time < round_down(now, spec_.timing.tick)) request_poll_();
+  queue.add(input, await, std::move(respond), arrival);
 }
 
 void GuestFrontend::take_claim(ByteView encoded, Respond respond) {
@@ -389,6 +429,7 @@ bool GuestFrontend::is_eager() const {
 }
 
 void GuestFrontend::seal(RealTime now) {
+  admit_undecided();
   doubt_early_requests();
   refuse_keys_in_doubt(now);
   // What else wakes this frontend may depend on a host. So it must not bring an input's tick
@@ -432,9 +473,11 @@ bool GuestFrontend::conclude_backup(Index snapshot) {
 
 void GuestFrontend::close(ByteView reason) {
   calls_.record()->end(sequencer_.inherited_until());
-  if (options_.pass_on)
-    pending_.give_up_unsealed(std::bind_front(options_.pass_on, spec_.id, epoch_));
-  pending_.refuse_unsealed(RealTime::max(), reason);
+  for (PendingRequests* queue : {&pending_, &undecided_}) {
+    if (options_.pass_on)
+      queue->give_up_unsealed(std::bind_front(options_.pass_on, spec_.id, epoch_));
+    queue->refuse_unsealed(RealTime::max(), reason);
+  }
   std::vector<ClaimedReplies::Claimant> owed = claims_.take_overdue(RealTime::max());
   if (move_.has_begun() && options_.pass_on && format_rules::claims_replies(sequencer_.format())) {
     std::ranges::move(
@@ -481,8 +524,11 @@ void GuestFrontend::time_out_requests(RealTime now) {
   pending_.refuse_unsealed(
       tick - kUnsealedPatience, move_.has_begun() ? "the guest is moving" : kNotNow,
       round_up(tick - kUnsealedPatience + kRefusedTogether, spec_.timing.tick));
+  const RealTime overdue = round_up(tick - reply_timeout(now), spec_.timing.tick);
+  undecided_.refuse_unsealed(overdue, "an upgrade is changing the guest's callers' token",
+                             round_up(overdue + kRefusedTogether, spec_.timing.tick));
   // By whole ticks, since a batch is sealed late in one that was held.
-  pending_.abandon_sealed(round_up(tick - reply_timeout(now), spec_.timing.tick), kNoAnswer);
+  pending_.abandon_sealed(overdue, kNoAnswer);
   for (const auto& claimant : claims_.take_overdue(tick))
     claimant.respond({.verdict = Verdict::kUnknown, .reason = kNoAnswer});
 }
@@ -556,7 +602,8 @@ std::optional<RealTime> GuestFrontend::next_tick(std::optional<RealTime> for_egr
 
   RealTime next = sequencer_.next_wake(now).value_or(RealTime::max());
   const auto by = [&](RealTime time) { next = std::min(next, time); };
-  if (pending_.has_unsealed() || calls_.has_results() || has_dismissals() || tokens_.has_news())
+  if (pending_.has_unsealed() || undecided_.has_unsealed() || calls_.has_results() ||
+      has_dismissals() || tokens_.has_news())
     by(now);
   if (calls_.has_open() && !sequencer_.deposed()) by(now + kTickBesideCalls);
   if (for_egress) by(*for_egress);

@@ -39,7 +39,10 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void on_cluster_deadline(Duration deadline);
 
   void submit(const ClientInput& sent, Await await, Respond respond, Arrival arrival);
-  void withdraw(const Withdrawal& withdrawal) { pending_.withdraw(withdrawal); }
+  void withdraw(const Withdrawal& withdrawal) {
+    pending_.withdraw(withdrawal);
+    undecided_.withdraw(withdrawal);
+  }
   // Of a request that the gateway had no time for.
   void count_refusal();
   void quiesce(Task drained) { move_.begin(std::move(drained), loop_.now()); }
@@ -94,6 +97,13 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   Digest draw_entropy() override;
 
   void set_members(std::vector<Member> members);
+  // `has_waited` in `undecided_`, and so has been counted, and has passed the rate limit.
+  void admit(const ClientInput& sent, Await await, Respond respond, Arrival arrival,
+             bool has_waited);
+  // Whether a request that is sealed now might reach a program that has another callers' token.
+  bool is_token_in_doubt() const;
+  bool depends_on_upgrade(uint64_t token) const;
+  void admit_undecided();
   RealTime note_arrival(RealTime received);
   bool holds_requests() const { return move_.has_begun() || is_in_one_zone_; }
   bool takes_results(RealTime now) const;
@@ -151,6 +161,9 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   TokenBucket rate_limit_;
   UsageMeter usage_{loop_};
   PendingRequests pending_{spec_, usage_};
+  // Requests whose token is right only if an upgrade takes over, or only if it fails. Replicas
+  // check no token, so these are not sealed before the outcome is known.
+  PendingRequests undecided_{spec_, usage_};
   DearQueue dear_queue_;
   ClaimedReplies claims_;
   OutboundCalls calls_;
@@ -175,6 +188,8 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
 
   uint64_t voted_notice_ = 0;
   uint64_t voted_long_work_ = 0;
+  // An earlier gateway may have logged it.
+  const uint64_t inherited_upgrade_ = spec_.upgrade ? spec_.upgrade->to.number : 0;
   uint64_t voted_upgrade_ = 0;
   UpgradeOutcome upgrade_;  // Once released.
   VirtualTime upgraded_at_;

@@ -132,6 +132,7 @@ class Sequencer {
   bool awaits_archive() const { return next_archive_stage() == ArchiveStage::kAwaited; }
   void stop_awaiting_archive() { may_await_archive_ = false; }
   void hold_upgrade(bool holds) { upgrades_.hold(holds); }
+  const UpgradeTracker& upgrades() const { return upgrades_; }
   bool has_parked() const { return parked() > 0; }
   bool deposed() const { return supervisor_.is_deposed(); }
   const EpochClock& clock() const { return clock_; }

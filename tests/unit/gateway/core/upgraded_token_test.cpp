@@ -1,3 +1,6 @@
+#include <map>
+#include <set>
+
 #include "common/model/token_mark.h"
 #include "stage.h"
 
@@ -7,15 +10,18 @@ namespace {
 // The gateway is never told how the upgrade ended, as while etcd is slow.
 class AnUpgradeWithAToken : public Stage {
  protected:
-  void upgrade() {
+  void order(bool force = true) {
     spec.first_revision = revision_of(spec);
-    spec.upgrade = Upgrade{.to = revision_of(spec), .force = true};
+    spec.upgrade = Upgrade{.to = revision_of(spec), .force = force};
     spec.upgrade->to.number = 1;
     spec.upgrade->to.caller_token_hash = hash;
     for (size_t host = 0; host < 3; ++host) {
       machines[host].host->set_replica_configs({{spec, assignment.epoch}});
     }
     gateway->assign(spec, assignment);
+  }
+  void upgrade() {
+    order();
     ASSERT_TRUE(comes_to([](const GuestReport& now) { return now.upgrade.number == 1; }));
     ASSERT_EQ(report().upgrade.failure, "");
   }
@@ -33,6 +39,28 @@ class AnUpgradeWithAToken : public Stage {
     return status;
   }
 
+  // Sends a request with each mark every millisecond until the upgrade has ended. Returns for each
+  // mark the statuses that came after that.
+  std::map<uint64_t, std::set<uint16_t>> statuses_at_the_end(ByteView headers = "") {
+    std::map<uint64_t, std::set<uint16_t>> statuses;
+    size_t open = 0;
+    for (; report().upgrade.number == 0; world.scheduler.run_for(1ms)) {
+      for (const uint64_t mark : {kNoToken, mark_of_token(former), mark_of_token(hash)}) {
+        ++open;
+        gateway->submit(spec.id, {"", {"GET", "/", headers}}, Await::kReply,
+                        [&, mark](const Answer& answer) {
+                          --open;
+                          if (report().upgrade.number == 1)
+                            statuses[mark].insert(status_of(answer));
+                        },
+                        {.token = mark});
+      }
+    }
+    TERCET_CHECK(world.scheduler.run_until([&] { return open == 0; }, 5s));
+    return statuses;
+  }
+
+  const std::string former = to_hex(sha256("former"));
   const std::string hash = to_hex(sha256("new"));
 };
 
@@ -46,6 +74,51 @@ TEST_F(AnUpgradeWithAToken, LetsNoOtherCallerInOnceItHasTakenOver) {
   EXPECT_EQ(status_for(kNoToken, "Authorization: Basic new\r\n"), 401);
   EXPECT_EQ(status_for(kNoToken, "Accept: */*\r\nauthorization: bearer new\r\n"), 200);
   EXPECT_EQ(status_for(kSiblingToken), 200);
+}
+
+using Statuses = std::set<uint16_t>;
+
+TEST_F(AnUpgradeWithAToken, GivesTheNewProgramNoStrangerWhoCameMeanwhile) {
+  order();
+  EXPECT_EQ(statuses_at_the_end()[kNoToken], Statuses{401});
+}
+
+TEST_F(AnUpgradeWithAToken, ServesThoseWhoShowedItMeanwhile) {
+  order();
+  EXPECT_EQ(statuses_at_the_end("Authorization: Bearer new\r\n")[kNoToken], Statuses{200});
+}
+
+TEST_F(AnUpgradeWithAToken, JudgesThoseWhoWaitedByItsOwn) {
+  spec.caller_token_hash = former;
+  order();
+  auto statuses = statuses_at_the_end();
+  EXPECT_EQ(statuses[mark_of_token(former)], Statuses{401});
+  EXPECT_EQ(statuses[mark_of_token(hash)], Statuses{200});
+}
+
+TEST_F(AnUpgradeWithAToken, ThatFailsServesThoseWhoWaitedWithTheFormerOne) {
+  EXPECT_EQ(status_for(kNoToken), 200);
+  spec.caller_token_hash = former;
+  order(/*force=*/false);
+  auto statuses = statuses_at_the_end();
+  ASSERT_NE(report().upgrade.failure, "");
+  EXPECT_EQ(statuses[mark_of_token(former)], Statuses{200});
+  EXPECT_EQ(statuses[mark_of_token(hash)], Statuses{401});
+}
+
+TEST_F(AnUpgradeWithAToken, LetsNoStrangerInByAGatewayThatHasYetToHearOfItsEnd) {
+  ASSERT_NO_FATAL_FAILURE(upgrade());
+  pass_a_checkpoint();
+  start_gateway();
+  EXPECT_EQ(status_for(kNoToken), 401);
+}
+
+TEST_F(AnUpgradeWithAToken, TakesOneThatIsSetBeforeEtcdKnowsOfItsEnd) {
+  ASSERT_NO_FATAL_FAILURE(upgrade());
+  const std::string third = spec.upgrade->to.caller_token_hash = to_hex(sha256("third"));
+  change([](Assignment&) {});
+  EXPECT_EQ(status_for(mark_of_token(third)), 200);
+  EXPECT_EQ(status_for(mark_of_token(hash)), 401);
 }
 
 }  // namespace
