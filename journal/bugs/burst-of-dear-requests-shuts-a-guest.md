@@ -10,10 +10,10 @@ Found by: a model's outside check of overload.
 
 **A first mend** was undone. After a dear reply, it left new requests unsealed while those behind it would take 4 s at the mean price since. That cut the outage from over 60 s to 22 s. But a gateway cannot tell a request that is queued from one that awaits a bank, so one report ahead of many payouts shut an idle guest (`report-before-payouts-shuts-an-idle-guest`, which a model's test of the mend found).
 
-**Mend.** The replicas' [notice of long work](few-reports-slow-a-guest-for-an-hour.md) names the last input that the guest has taken. `DearQueue` bounds what is sealed behind that. One run of the script then had 171 admitted, and no payment for 9 s. The idle guest refuses nothing. At first the bound ran out by real time, so a slip or a higher rung let the burst in (`charged-guest-lets-a-dear-burst-in`, from a model's test of the mend). It now waits for the rung too.
+**A second mend** was undone too. The replicas' [notice of long work](few-reports-slow-a-guest-for-an-hour.md) named the last input that the guest had taken, and the gateway sealed at most 128 to 500 behind that. One run of the script then had 171 admitted, and no payment for 9 s.
+But it [refused and reordered cheap requests](dear-queue-refuses-and-reorders.md) in ordinary use.
 
-**Test.** `DearGuest.IsGivenOnlyWhatComesBeforeItsFirstRequestHasProvedDear`
+**Still open.** Only an unsealed request can be refused, and a request's price shows only once it has been sealed and run. Until the second dear request has begun, a burst of them looks just like one report ahead of many payments.
+A mend would have the replicas turn away what has queued too long, which changes what a 202 promises. `--rate-limit` avoids the bug.
 
-**Cost.** Requests that come behind a long queue and a long computation are sealed some ticks later.
-
-**Still open.** What comes within about 50 ms is sealed before any notice. `DearGuest.OpenBugIsGivenOnlyAFewOfItsFirstBurst` is expected to fail.
+**Test.** `DearGuest.OpenBugIsGivenOnlyAFewOfItsFirstBurst` is expected to fail.

@@ -338,22 +338,9 @@ bool GuestFrontend::takes_results(RealTime now) const {
          (why == protocol::Congestion::kLogFull && sequencer_.has_parked());
 }
 
-// It is always a tick, since finer times of arrival show how soon the gateway has read.
-RealTime GuestFrontend::seals_arrivals_before(RealTime tick) const {
-  if (voted_long_work_ == 0) [[likely]]
-    return tick;
-  // Notices wait for the guest's rung, like all its outputs.
-  const Rung rung = schedule_ ? schedule_->rung(sequencer_.clock().anchor(tick)) : 0;
-  const auto room = dear_queue_.room(tick - wait_on(spec_.timing, rung));
-  if (!room) return tick;
-  if (*room == 0) return RealTime::min();
-  return round_up(std::min(tick - 1ns, pending_.arrival_of(*room)) + 1ns, spec_.timing.tick);
-}
-
 bool GuestFrontend::has_inputs_for(RealTime tick) const {
-  return (!holds_requests() && pending_.has_inputs_for(seals_arrivals_before(tick))) ||
-         has_dismissals() || tokens_.has_news() ||
-         (calls_.has_results_for(tick) && takes_results(tick)) ||
+  return (!holds_requests() && pending_.has_inputs_for(tick)) || has_dismissals() ||
+         tokens_.has_news() || (calls_.has_results_for(tick) && takes_results(tick)) ||
          piece_source(tick) != PieceSource::kNone;
 }
 
@@ -401,17 +388,14 @@ void GuestFrontend::seal(RealTime now) {
   usage_.count_results(results.inputs);
   // While it quiesces, those who are already in may be waiting for these results.
   const bool had_token_news = tokens_.has_news();
-  const RealTime arrived_before = seals_arrivals_before(tick);
-  if (holds_requests() || had_token_news || arrived_before == RealTime::min()) pending_.hold_back();
+  if (holds_requests() || had_token_news) pending_.hold_back();
   const bool has_results = results.count > 0 || !calls_answered_in(piece).empty();
   results.count += tokens_.take(results.inputs);
   if (halt_voted_) results.count += pending_.take_dismissals(results.inputs);
-  auto batch = pending_.take_batch(tick, results.inputs, results.count, piece, arrived_before);
-  const size_t requests = batch.count - results.count;
+  auto batch = pending_.take_batch(tick, results.inputs, results.count, piece);
   const protocol::Entry& entry = sequencer_.seal(std::move(batch), now);
   if (had_token_news) tokens_.on_news_sealed(entry.index);
   pending_.sealed_as(entry, now);
-  dear_queue_.on_sealed(entry.index, entry.anchor, requests);
   // A continuation that lacks a result must tell its guest that the outcome is unknown.
   if (has_results) archive_.hurry(entry.index);
   if (has_results) quiet_at_.reset();
@@ -655,7 +639,6 @@ void GuestFrontend::release(const Output& output, RealTime leave_at) {
   }
   switch (output.kind) {
     case OutputKind::kReply:
-      dear_queue_.on_reply(output.id);
       return hold() == Hold::kStopping ? review_.hold_reply(output) : reply(output, leave_at);
     case OutputKind::kCall:
       usage_.count_call();
@@ -669,11 +652,7 @@ void GuestFrontend::release(const Output& output, RealTime leave_at) {
       protocol::Schedule* schedule = sequencer_.schedule();
       if (schedule && work.so_far >= kWorkLikeAStall)
         schedule->admission().on_stall(work.so_far, sequencer_.clock().anchor(leave_at));
-      const RealTime on_rung_0 =
-          schedule ? sequencer_.clock().real_time(step_of_release(spec_.timing, output.at) +
-                                                  schedule->deadline())
-                   : leave_at;
-      return dear_queue_.on_long_work(output.at, work, on_rung_0);
+      return;
     }
     case OutputKind::kLargeBodyNotice:
     case OutputKind::kPiece:

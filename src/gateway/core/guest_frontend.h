@@ -19,7 +19,6 @@
 #include "gateway/core/planned_move.h"
 #include "gateway/core/reported_fill.h"
 #include "gateway/core/token_log.h"
-#include "gateway/requests/dear_queue.h"
 #include "gateway/requests/pending_requests.h"
 #include "protocol/sequencer/sequencer.h"
 
@@ -132,7 +131,6 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void reply(const Output& output, RealTime leave_at);
   Duration take_work_of(const Output& reply, RealTime arrived);
   void acknowledge_before(VirtualTime anchor, RealTime leave_at);
-  RealTime seals_arrivals_before(RealTime tick) const;
   void end_upgrade(const Output& output);
   void adopt(const GuestSpec& spec);
   std::optional<RealTime> next_tick(std::optional<RealTime> for_egress, RealTime now);
@@ -146,12 +144,10 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   std::vector<Member> members_;
 
   protocol::Sequencer sequencer_;
-  const protocol::Schedule* const schedule_ = sequencer_.schedule();  // Null if it has none.
   ArchiveFeed archive_;
   TokenBucket rate_limit_;
   UsageMeter usage_{loop_};
   PendingRequests pending_{spec_, usage_};
-  DearQueue dear_queue_;
   ClaimedReplies claims_;
   OutboundCalls calls_;
   CallReview review_;

@@ -97,15 +97,6 @@ void PendingRequests::add(const ClientInput& input, Await await, Respond respond
   batch.enter(std::move(client), offset);
 }
 
-RealTime PendingRequests::arrival_of(size_t nth) const {
-  TERCET_CHECK(nth > 0);
-  if (unsealed_.empty() || unsealed_.front().clients.size() < nth) return RealTime::max();
-  std::vector<RealTime> times;
-  for (const Client& client : unsealed_.front().clients) times.push_back(client.arrived);
-  std::ranges::nth_element(times, times.begin() + static_cast<ptrdiff_t>(nth - 1));
-  return times[nth - 1];
-}
-
 bool PendingRequests::has_room_for_large(size_t bytes) const {
   for (const LargeRequest& each : large_) bytes += each.cutter.size();
   return bytes <= kMaxUnsealedLargeBytes;
@@ -235,12 +226,10 @@ void PendingRequests::give_up_unsealed(
 }
 
 protocol::Sequencer::Inputs PendingRequests::take_batch(RealTime tick, ByteView results,
-                                                        size_t result_count, ByteView piece,
-                                                        RealTime limit) {
+                                                        size_t result_count, ByteView piece) {
   if (unsealed_.empty()) unsealed_.emplace_back();
-  limit = std::min(limit, tick);
-  unsealed_.front().sort(limit);
-  if (Batch later = unsealed_.front().split_off(limit); !later.clients.empty()) {
+  unsealed_.front().sort(tick);
+  if (Batch later = unsealed_.front().split_off(tick); !later.clients.empty()) {
     unsealed_.insert(unsealed_.begin() + 1, std::move(later));
   }
   Batch& batch = unsealed_.front();

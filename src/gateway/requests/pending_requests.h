@@ -33,8 +33,6 @@ class PendingRequests {
   bool has_inputs_for(RealTime tick) const {
     return !unsealed_.empty() && unsealed_.front().since < tick;
   }
-  // When the so-manyth of the next batch arrived, or RealTime::max() if it has fewer.
-  RealTime arrival_of(size_t nth) const;
   size_t next_batch_bytes() const {
     return unsealed_.empty() ? 0 : unsealed_.front().inputs.size();
   }
@@ -63,10 +61,9 @@ class PendingRequests {
 
   // Puts a batch with no clients ahead of those that wait.
   void hold_back() { unsealed_.emplace_front(); }
-  // `piece`, the inputs that arrived before `tick` and `limit`, and `results`. Followed by
-  // sealed_as().
+  // `piece`, the inputs that arrived before `tick`, and `results`. Followed by sealed_as().
   protocol::Sequencer::Inputs take_batch(RealTime tick, ByteView results, size_t result_count,
-                                         ByteView piece = {}, RealTime limit = RealTime::max());
+                                         ByteView piece = {});
   void sealed_as(const protocol::Entry& entry, RealTime now);
 
   // Lets retries join the requests that were sealed before this, and forgets their bytes.

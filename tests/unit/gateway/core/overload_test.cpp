@@ -150,10 +150,14 @@ class DearGuest : public OverloadedHosts {
   void SetUp() override { Stage::SetUp(); }  // NOLINT(bugprone-parent-virtual-call)
 };
 
-TEST_F(DearGuest, IsGivenOnlyWhatComesBeforeItsFirstRequestHasProvedDear) {
-  if (spec.format < Format::kFifth) GTEST_SKIP() << "needs the notices of format 5";
+// What stays unsealed is refused after 2 s, and a large request could overtake it.
+TEST_F(DearGuest, HasWhatIsAdmittedSavedAtOnceHoweverLongItsQueue) {
   world.scheduler.run_for(2s);
-  EXPECT_LE(1500 - offer(3000, 500ms).refused, 200u);
+  std::vector<const Heard*> sent;
+  for (int each = 0; each < 400; ++each, world.scheduler.run_for(500us))
+    sent.push_back(&send(fmt::format("key{}", each), Await::kSaved));
+  world.scheduler.run_for(100ms);
+  EXPECT_EQ(std::ranges::count(sent, Verdict::kSaved, &Heard::verdict), 400);
 }
 
 // An open bug, so the promise is expected to fail. This test fails once the bug is gone.
