@@ -511,6 +511,17 @@ paths:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/guests/{guest}/restorable:
+    parameters: [{name: guest, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: Whether the caller's quota and the operator's rules would let it restore the guest after a stop.
+      operationId: checkRestorable
+      tags: [controller]
+      security: [operator: [], tenant: []]
+      responses:
+        "204": {description: They would.}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/final-backups/{state}:
     parameters: [{name: state, in: path, required: true, schema: {type: string}}]
     get:
@@ -1253,6 +1264,7 @@ components:
         deadline_ms: {type: number, description: "From a step to the release of its outputs, on rung 0."}
         rung: {type: integer, description: "Rungs add 8, 16, ... 256 ms to its deadline, and then 256 ms more each."}
         slowdown: {type: integer, description: "How often its speed is cut by a sixth, because its hosts fell a second behind."}
+        stopping: {type: boolean, description: "It is held for its stop. awaits_review is then true too."}
         suspended: {type: boolean, description: "Whether it serves nothing because a host has a later replica than etcd knows of."}
         leak_bound:
           oneOf: [$ref: "#/components/schemas/LeakBound", type: "null"]

@@ -6,7 +6,7 @@ Found by: a model's outside check.
 
 **Cause.** All three kinds of hold had one message.
 
-**Mend.** A stop's two holds say "the guest is being stopped". `tercet status` still shows any hold as "in review".
+**Mend.** A stop's two holds say "the guest is being stopped". `tercet status` shows them as "stopping".
 
 **Test.** `test_clients_of_a_guest_that_is_held_for_its_stop_are_told_so`
 

@@ -8,8 +8,8 @@ Found by: a model that tested the fixes of restores.
 
 **Cause.** Only the restore knew of a guest that was set aside. A site's mark on another's guest counted for good.
 
-**Mend.** Its pairs of hosts and its disk are reserved. It comes back only while most of its hosts are open, and a stop needs `--force`. Only a later site's mark counts. A drain still does not see such a ledger, and a second failover to the same etcd still strikes the guest off.
+**Mend.** Its pairs of hosts and its disk are reserved. It comes back only while most of its hosts are up, and a stop needs `--force`. Its replicas count on their hosts, so a drain waits, and `revoke` and `forget` need `--force` to give up a quorum of its seats. Only a later site's mark counts. A second failover to the same etcd still strikes the guest off.
 
-**Test.** `cluster.replaced_ledgers` for the stop, and `cluster.former_sites`. The first two scripts have none.
+**Test.** `cluster.replaced_ledgers` for the stop, the drain and `forget`, and `cluster.former_sites`. The first script has none.
 
 **Cost.** The order of sites rests on the archivers' calendars.

@@ -8,11 +8,13 @@ from sites import SiteTest
 
 
 class ReplacementTest(SiteTest, LargeLedgerTest):
-    def begin_replacement(self, archivers, disk_mib=100000):
+    def begin_replacement(self, archivers, disk_mib=100000, hosts=3, is_closed=False):
         """Cuts the successor's source from the hosts while they fetch its pages, and returns that archiver."""
-        cluster = self.start(hosts=3, archivers=archivers)
+        cluster = self.start(hosts=hosts, archivers=archivers)
         self.launch(*cluster.ids("h"), flags=[f"--disk-mib={disk_mib}", "--transfer-mib=1"])
         self.open_ledger(*LARGE)
+        if is_closed:
+            cluster.run("caller-token", "books", "--close")
         self.await_archived()
         self.original, self.pages = cluster.guest("books")["id"], self.pages_on("h1")
         blobs = set(cluster.folder.glob("archive/*/blob-*"))
@@ -20,7 +22,7 @@ class ReplacementTest(SiteTest, LargeLedgerTest):
             cluster.admin(archiver, "PUT", "/v1/fault", {"delay_ms": 200, "peers": cluster.ids("h")})
         self.command = self.begin("restore", "books", "--from-archive", "--replace")
         wait_until("etcd lists the successor", lambda: cluster.guest("books")["id"] != self.original and
-                   f"/tercet/tenancies/h1/{cluster.guest('books')['id']}" in self.etcd().items("/tercet/tenancies/h1/"))
+                   any(key.endswith(f"/{cluster.guest('books')['id']}") for key in self.etcd().items("/tercet/tenancies/")))
         [state] = set(cluster.folder.glob("archive/*/blob-*")) - blobs
         cluster.admin(state.parent.name, "PUT", "/v1/fault", {"cut_in": True, "cut_out": True, "peers": cluster.ids("h")})
         return state.parent.name
@@ -61,3 +63,41 @@ class ReplacedLedgers(ReplacementTest):
         wait_until("the restore has ended", lambda: self.command.poll() is not None)
         self.assertEqual(self.command.returncode, 0, self.command.communicate()[0])
         self.check_ledger(PAYMENTS)
+
+
+class LedgersSetAside(ReplacementTest):
+    def lose_archive(self):
+        self.end("a1")
+        shutil.rmtree(self.archive_of("a1"))
+        self.launch("a1")
+        wait_until("the original is back", lambda: self.cluster.guest("books")["id"] == self.original)
+
+    def test_a_drain_counts_the_original_and_does_not_keep_it_from_coming_back(self):
+        self.begin_replacement(archivers=1)
+        self.assertEqual([host["replicas"] for host in self.cluster.status()["hosts"]], [2, 2, 2])
+        for host in self.cluster.ids("h"):
+            self.assertEqual(self.cluster.admin("c1", "PUT", f"/v1/hosts/{host}/drain").status, 204)
+        self.lose_archive()
+        self.check_ledger(PAYMENTS)
+
+    def test_the_original_comes_back_with_the_callers_token_of_its_successor(self):
+        self.begin_replacement(archivers=1, is_closed=True)
+        self.cluster.run("caller-token", "books", "--open")
+        self.lose_archive()
+        self.check_ledger(PAYMENTS)
+
+    def test_a_successor_whose_host_dies_takes_the_originals_fourth(self):
+        self.begin_replacement(archivers=1, hosts=4)
+        self.end(self.cluster.seats("books")[0])
+        self.cluster.admin("a1", "PUT", "/v1/fault", {})
+        self.check_ledger(PAYMENTS)
+
+    def test_most_of_the_originals_hosts_are_not_forgotten_though_the_successor_has_left_one(self):
+        self.begin_replacement(archivers=1, hosts=4)
+        first, second, _ = self.cluster.seats("books")
+        self.end(first)
+        wait_until("the successor has left it", lambda: first not in self.cluster.seats("books"))
+        self.end(second)
+        self.await_down(first, second)
+        self.cluster.run("forget", first)
+        self.assertRefused(self.cluster.run("forget", second, check=False), "the restore of books", "--force")

@@ -40,6 +40,7 @@ class Commands(ClusterTest):
         url = cluster.guest("shop")["url"]
         self.assertEqual(cluster.admin(cluster.leader(), "PUT", "/v1/guests/shop/drain").status, 204)
         wait_until("it says why", lambda: b"is being stopped" in request("GET", url).body)
+        self.assertRegex(cluster.run("status").stdout, r"shop +stopping")
 
     def test_a_repeated_roll_undoes_the_drain_of_the_first_and_not_the_operators(self):
         cluster = self.start(hosts=5, machines=5, archivers=0)

@@ -128,6 +128,7 @@ class Description(ClusterTest):
         self.call("findLeader", 204)
         self.call("acceptKeys", 204, guest="shop")
         self.call("findFinalBackup", 404, state="0" * 64)
+        self.call("checkRestorable", 204, who="tenant", guest="shop")
         self.call("drainGuest", 204, guest="shop")
         self.call("beginReview", 204, guest="shop")
         self.call("decideCall", 409, {"calls": [{"number": 1, "status": 200, "body": ""}], "first_sendings": []}, guest="shop")

@@ -292,6 +292,7 @@ AskRoom::Answer Archiver::room() const {
   for (const auto& [tenant, bytes] : store_->catalog().bytes_beside_running_guests())
     room.uses.push_back({tenant, bytes});
   room.is_refilling = refiller_->is_refilling();
+  room.awaits_first_refill = refiller_->awaits_first_refill();
   if (room.spare < kMaxModuleSize) {
     for (const auto& [hash, blob] : store_->catalog().blobs()) room.blobs.push_back(checksum(hash));
   }

@@ -233,6 +233,7 @@ Result<> Refiller::adopt(const Job& job, const PeerCopy& source, StoredRuns stor
 void Refiller::end_round() {
   poll_.reset();
   is_refilling_ = is_incomplete_ || has_missed_a_guest_;
+  was_refilled_ |= !is_refilling_;
   next_round_->set(parts_.loop.now() + (awaiting_next_round_.empty() ? kRefillPeriod : 0s));
   for (const Task& task : std::exchange(awaiting_this_round_, {})) task();
 }

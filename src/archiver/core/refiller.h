@@ -27,6 +27,8 @@ class Refiller {
 
   // False once a round has heard the whole set, and has left nothing that a sound copy could give.
   bool is_refilling() const { return is_refilling_ && !parts_.site.own_set().peers.empty(); }
+  // Its folder may be empty or old. Later on, one peer that is down makes it "refilling" too.
+  bool awaits_first_refill() const { return is_refilling() && !was_refilled_; }
   // Calls `task` at the end of a round that begins now, or after the present one.
   void after_next_round(Task task);
   // The stop may have gone ahead on the others' word.
@@ -57,6 +59,7 @@ class Refiller {
   const Dependencies parts_;
   const std::unique_ptr<Timer> next_round_;
   bool is_refilling_ = true;
+  bool was_refilled_ = false;
   bool has_missed_a_guest_ = false;  // Since the present round began.
   std::vector<Task> awaiting_next_round_;
 

@@ -94,4 +94,7 @@ struct GuestArchiveView {
   TERCET_FIELDS(archivers, behind, lag_ms)
 };
 
+// Opens a refusal by verbs::kRestorable that is its verdict, and no failure to give one.
+constexpr std::string_view kNotRestorable = "you could not restore its backup: ";
+
 }  // namespace tercet::api

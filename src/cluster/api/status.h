@@ -164,6 +164,7 @@ struct GuestView : TenantGuestView {
   unsigned slowdown = 0;                // How often its speed is cut by a sixth.
   bool suspended = false;               // A host has a later replica of it than etcd knows of.
   std::optional<LeakBound> leak_bound;  // Empty if it has no schedule, and so no bound.
+  bool stopping = false;                // It is held for its stop, and not for a review.
   uint64_t divergences = 0;
   std::string last_diverged;  // The host.
   uint64_t rebuilds = 0;
@@ -184,7 +185,7 @@ struct GuestView : TenantGuestView {
                 standby, standby_state, reserve, reserve_state, snapshot_mib, requests, replies,
                 refused, batches, late_medians, missed_ticks, slips, slips_by_kind, slips_left,
                 slip_budget, debt_s, one_host_bits, deadline_ms, rung, slowdown, suspended,
-                bits_owed, least_rung, leak_bound, divergences, last_diverged, rebuilds,
+                stopping, bits_owed, least_rung, leak_bound, divergences, last_diverged, rebuilds,
                 longest_pause_ms, latencies, counted_for_ms, yields, format, clock_format, crashes,
                 data_used_percent, store_full, archive, awaits_review, secrets, left_out,
                 restored_from, instance)

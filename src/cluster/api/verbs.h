@@ -63,6 +63,7 @@ constexpr ApiVerb<NoBody, Bytes> kDownloadPiece{{"GET", "/v1/downloads/*", kTena
 constexpr ApiVerb<Bytes> kUploadPiece{{"PUT", "/v1/uploads/*", kTenantsToo, kUpload}};
 constexpr ApiVerb<Bytes, GuestView> kRestore{
     {"POST", "/v1/uploads/*/restore", kTenantsToo, kUpload}};
+constexpr ApiVerb<NoBody> kRestorable{{"GET", "/v1/guests/*/restorable", kTenantsToo}};
 constexpr ApiVerb<NoBody> kFinalBackup{{"GET", "/v1/final-backups/*", kTenantsToo}};
 
 // The archive

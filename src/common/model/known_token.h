@@ -41,5 +41,7 @@ Result<> check_room_for_token(const std::string& hash, const std::vector<KnownTo
                               Format format);
 // The controller sees a token's text only when a tenant gives it, and stores none.
 void note_text_of_token(const GuestSpec& spec, ByteView text, std::vector<KnownToken>& known);
+// Requires: `others` were queued for a guest of the same succession.
+void note_all_tokens(const std::vector<KnownToken>& others, std::vector<KnownToken>& known);
 
 }  // namespace tercet

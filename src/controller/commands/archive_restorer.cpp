@@ -130,11 +130,6 @@ const Guest* ArchiveRestorer::find_successor(const Job& job) const {
   return is_it ? listed : nullptr;
 }
 
-// It may have come back on an empty disk.
-bool ArchiveRestorer::has_restarted(const Job& job, const ArchiverAddress& source) const {
-  return parts_.mirror.get(cluster::keys::kArchivers + source.id).modified > job.record->begun_at;
-}
-
 void ArchiveRestorer::discard_needless_originals() {
   std::vector<std::string> needless;
   for (const auto& [name, original] : parts_.state.all_set_aside()) {
@@ -166,8 +161,7 @@ void ArchiveRestorer::carry_on(Job& job) {
     }
     const auto& source = successor->record.spec.archive.value.origin_source;
     // With no report, nobody can tell whether it still needs that.
-    const bool may_get_it =
-        source && parts_.archivers.answers(*source) && !has_restarted(job, *source);
+    const bool may_get_it = source && parts_.archivers.has_run_since(*source, job.record->begun_at);
     if (!successor->report || !source || may_get_it) job.next_attempt = now + kLostSourcePatience;
     if (may_get_it && parts_.courier.is_starved(*successor)) {
       const size_t sources = successor->assignment().archivers.size();
@@ -399,12 +393,9 @@ const Guest* ArchiveRestorer::find_undoable(const Job& job) const {
   const auto original = parts_.state.all_set_aside().find(job.order.name);
   if (!listed || !listed->assignment().fresh || original == parts_.state.all_set_aside().end())
     return nullptr;
-  // A drain does not count its replicas, so a host that is draining may be retired at any time.
-  const placement::Fleet& fleet = parts_.state.fleet();
   const std::vector<HostId> seats = original->second.assignment.seat_hosts();
   const size_t present = std::ranges::count_if(seats, [&](const HostId& seat) {
-    const auto place = fleet.find(seat);
-    return place && fleet.host(*place).open;
+    return parts_.state.hosts().contains(seat) && parts_.health.is_up(seat);
   });
   return 2 * present > seats.size() ? listed : nullptr;
 }

@@ -46,6 +46,7 @@ class ArchiveRestorer {
     SiteRestorer& sites;
     const RecordedStops& stops;
     const ModuleCourier& courier;
+    const Health& health;
   };
 
   // Takes up the restores that earlier leaders have recorded.
@@ -82,7 +83,6 @@ class ArchiveRestorer {
   const Guest* find_successor(const Job& job) const;
   void hold_for_damaged_record(const std::string& name);
   Deployment deployment_of(Job& job) const;
-  bool has_restarted(const Job& job, const ArchiverAddress& source) const;
   void discard_needless_originals();
   void carry_on(Job& job);
   // Takes that step after a success.

@@ -67,6 +67,8 @@ void CommandHandler::stop(const std::string& name, const std::optional<std::stri
   if (!guest || (tenant && *tenant != guest->tenant())) {
     return done(no_such_guest(name));
   }
+  if (const Outcome<> safe = guard().check_stop(*guest); !safe && !terms.is_forced)
+    return done(safe);
   parts_.stopper.start(*guest, std::move(done), by, terms);
 }
 
@@ -74,6 +76,12 @@ void CommandHandler::find_final_backup(const std::string& state,
                                        const std::optional<std::string>& tenant, Done<> done) {
   if (parts_.backups.has(state, tenant)) return parts_.chain.when_committed(std::move(done));
   done(refuse(Kind::kNotFound, "no guest was stopped with that backup"));
+}
+
+Outcome<> CommandHandler::check_restorable(const std::string& name, const Actor& by) const {
+  const Guest* guest = parts_.state.find(name);
+  if (!guest) return why_not_found(name, by);
+  return by.tenant.empty() ? Outcome<>() : parts_.deployer.check_tenant_could_restore(*guest);
 }
 
 void CommandHandler::move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,

@@ -53,6 +53,7 @@ class CommandHandler {
             const Actor& by, const StopTerms& terms);
   void find_final_backup(const std::string& state, const std::optional<std::string>& tenant,
                          Done<> done);
+  Outcome<> check_restorable(const std::string& name, const Actor& by) const;
   void move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,
             const Actor& by);
   void force_recovery(const std::string& name, Done<> done, const Actor& by);

@@ -235,6 +235,13 @@ Outcome<SlipShares::Inheritance> Deployer::check_tenancy(const Deployment& deplo
   return tenancy_.shares.inheritance_of(spec, replaced);
 }
 
+Outcome<> Deployer::check_tenant_could_restore(const Guest& guest) const {
+  GuestSpec spec = guest.record.spec;
+  spec.upgrade.reset();
+  TERCET_TRY(tenancy_.house_check(spec, nullptr));
+  return tenancy_.quotas.check(spec, &guest);
+}
+
 void Deployer::start(Deployment deployment, Done<GuestId> done) {
   begin(std::move(deployment), std::move(done), /*is_rehearsal=*/false);
 }

@@ -51,6 +51,8 @@ class Deployer {
   void start(Deployment deployment, Done<GuestId> done);
   // Goes as far as start() does before it changes any guest, and so refuses what that would.
   void rehearse(Deployment deployment, Done<> done);
+  // Whether its tenant would be allowed to start it again, with the same settings, after a stop.
+  Outcome<> check_tenant_could_restore(const Guest& guest) const;
   // False if no such guest, of that tenant if one is given, is on its way.
   bool cancel(const std::string& name, const std::optional<std::string>& tenant);
   void cancel_all(const Refusal& why);

@@ -13,6 +13,7 @@ bool RemovalGuard::is_revoked(const std::string& node) const {
 
 Outcome<> RemovalGuard::check_node(const std::string& node, Removal removal) const {
   TERCET_TRY(check_seats({node}, removal));
+  TERCET_TRY(check_seats_set_aside({node}, removal));
   TERCET_TRY(check_unlisted_replicas({node}));
   if (removal == Removal::kReversible) return {};  // Only a node that is down is forgotten.
   for (const auto& [id, guest] : state.guests()) {
@@ -26,6 +27,20 @@ Outcome<> RemovalGuard::check_move(const std::string& guest, const GatewayId& to
   const Guest* found = state.find(guest);
   if (!found || found->assignment().gateway == to) return {};
   return check_log_is_elsewhere(*found, health);
+}
+
+Outcome<> RemovalGuard::check_stop(const Guest& guest) const {
+  const ArchiveSettings& settings = guest.record.spec.archive.value;
+  const bool is_starting = guest.assignment().fresh || (guest.report && guest.report->is_restoring);
+  if (!is_starting || !settings.origin_source) return {};
+  const auto restore = cluster::parse_record<cluster::RestoreRecord>(
+      mirror.get(cluster::keys::kRestores + guest.name()).value.value_or(""));
+  if (!restore || archivers.has_run_since(*settings.origin_source, restore->begun_at)) return {};
+  return refuse(Refusal::Kind::kUndone,
+                "{} was not stopped, since the archiver that it is being restored from has failed, "
+                "and its hosts may have the only copy: try again once the restore has ended. With "
+                "--force it is stopped all the same",
+                guest.name());
 }
 
 Outcome<> RemovalGuard::check_seats(const HostId& host, Removal removal) const {
@@ -46,6 +61,27 @@ Outcome<> RemovalGuard::check_seats(const HostId& host, Removal removal) const {
         "inputs that may be on no other disk. Wait until the others vote or are replaced. "
         "To give those inputs up, add --force",
         host, guest.name());
+  }
+  return {};
+}
+
+Outcome<> RemovalGuard::check_seats_set_aside(const HostId& host, Removal removal) const {
+  for (const auto& [name, original] : state.all_set_aside()) {
+    const Assignment& assignment = original.assignment;
+    const auto is_lost = [&](const Member& seat) {
+      return seat.host == host || !state.hosts().contains(seat.host) ||
+             std::ranges::count(assignment.forgotten, seat.host) > 0 ||
+             is_revoked(seat.host.value) ||
+             (removal == Removal::kFinal && !health.is_up(seat.host));
+    };
+    if (std::ranges::count(assignment.seats, host, &Member::host) == 0 ||
+        !can_save(assignment, is_lost))
+      continue;
+    return refuse(Refusal::Kind::kConflict,
+                  "{} has a seat of the ledger that the restore of {} replaces, and too many of "
+                  "those would then be gone to undo it. Wait until the restore has ended. To give "
+                  "that ledger up, add --force",
+                  host, name);
   }
   return {};
 }
@@ -88,13 +124,14 @@ Outcome<> check_log_is_elsewhere(const Guest& guest, const Health& health) {
 Outcome<> RemovalGuard::check_archive(const std::string& node) const {
   std::set<std::string> incomplete;
   const std::vector<ArchiverStatus> all = archivers.status();
-  // While it is down, all others say that they are refilling, since they cannot ask it.
-  const bool is_known_to_have_guests =
-      std::ranges::any_of(all, [&](const ArchiverStatus& archiver) {
-        return archiver.record.id == node && archiver.guests > 0;
-      });
-  for (const ArchiverStatus& archiver : all) {
-    if (archiver.is_refilling && is_known_to_have_guests) incomplete.insert(archiver.record.id);
+  const auto given_up = std::ranges::find_if(
+      all, [&](const ArchiverStatus& archiver) { return archiver.record.id == node; });
+  if (given_up == all.end()) return {};
+  for (const ArchiverStatus& other : all) {
+    // While it is down, all others say that they are refilling, since they cannot ask it.
+    const bool may_need_it =
+        given_up->up ? other.is_refilling && given_up->guests > 0 : other.awaits_first_refill;
+    if (may_need_it) incomplete.insert(other.record.id);
   }
   for (const auto& [id, guest] : state.guests()) {
     if (!guest.report) continue;
@@ -112,8 +149,8 @@ Outcome<> RemovalGuard::check_archive(const std::string& node) const {
       continue;
     return refuse(
         Refusal::Kind::kConflict,
-        "{} may have the only copy of a part of the archive. Start the other archivers "
-        "of its set, if it has any, and let them catch up. To give that part up, add --force",
+        "{} may have the only copy of a part of the archive. Start any archiver "
+        "of its set that is down, and let them catch up. To give that part up, add --force",
         node);
   }
   return {};

@@ -31,11 +31,14 @@ struct RemovalGuard {
 
   Outcome<> check_node(const std::string& node, Removal removal) const;
   Outcome<> check_move(const std::string& guest, const GatewayId& to) const;
+  // For a guest that a restore is still starting. The Stopper asks the archive about any other.
+  Outcome<> check_stop(const Guest& guest) const;
   // Also if that still waits for etcd.
   bool is_revoked(const std::string& node) const;
 
  private:
   Outcome<> check_seats(const HostId& host, Removal removal) const;
+  Outcome<> check_seats_set_aside(const HostId& host, Removal removal) const;
   Outcome<> check_unlisted_replicas(const HostId& host) const;
   Outcome<> check_archive(const std::string& node) const;
   Outcome<> check_another_could_lead(const std::string& node) const;

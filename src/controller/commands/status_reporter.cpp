@@ -157,8 +157,9 @@ Status StatusReporter::status_of_nodes(const ControllerRecord& self) const {
     const size_t quarantined = std::ranges::count_if(
         state_.quarantined(),
         [&host = id](const auto& each) { return each.second.hosts.contains(host); });
-    status.hosts.push_back({record, works, state_.is_draining(id),
-                            static_cast<uint32_t>(state_.guests_on(id).size() + quarantined),
+    const size_t replicas =
+        state_.guests_on(id).size() + quarantined + state_.count_set_aside_on(id);
+    status.hosts.push_back({record, works, state_.is_draining(id), static_cast<uint32_t>(replicas),
                             kept_.on(id), state_.is_drained_by_roll(id)});
   }
   return status;

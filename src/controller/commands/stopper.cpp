@@ -35,6 +35,17 @@ tl::unexpected<Refusal> archive_may_be_behind(const std::string& name) {
                 name);
 }
 
+// The callers' token is the one setting whose change is confirmed before a guest has started.
+cluster::GuestRecord with_tokens_of(const cluster::GuestRecord& successor,
+                                    cluster::GuestRecord original) {
+  GuestSpec& spec = original.spec;
+  const std::string& present = successor.spec.caller_token_hash;
+  if (std::exchange(spec.caller_token_hash, present) != present && spec.upgrade)
+    spec.upgrade->to.caller_token_hash = present;
+  note_all_tokens(successor.assignment.known_tokens, original.assignment.known_tokens);
+  return original;
+}
+
 }  // namespace
 
 void Stopper::start(const Guest& guest, Done<> done, const Actor& by, const StopTerms& terms) {
@@ -178,6 +189,8 @@ void Stopper::swap_back(const Guest& successor, const Actor& by) {
     const Guest& original = parts_.state.bring_back(removed);
     id = original.id();
     parts_.state.keep_fenced(id);
+    const cluster::GuestRecord current = with_tokens_of(removed, original.record);
+    parts_.state.revise(current, current.assignment);
     parts_.shares.take(original);
     parts_.names.release(original.name());
     parts_.actions.note(by, {"restore", original.name(), original.tenant(), "undone"});

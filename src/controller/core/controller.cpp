@@ -307,6 +307,10 @@ void Controller::find_final_backup(const std::string& state,
   if (takes_command(done)) leader_->commands().find_final_backup(state, tenant, std::move(done));
 }
 
+void Controller::check_restorable(const std::string& name, Done<> done, const Actor& by) {
+  if (takes_command(done)) done(leader_->commands().check_restorable(name, by));
+}
+
 void Controller::move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,
                       const Actor& by) {
   if (!takes_command(done)) return;

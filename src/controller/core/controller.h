@@ -83,6 +83,8 @@ class Controller {
   // Succeeds if a guest was stopped with that state: see FinalBackups.
   void find_final_backup(const std::string& state, const std::optional<std::string>& tenant,
                          Done<> done);
+  // Whether the caller's quota and the house rules would let it start that guest from a backup.
+  void check_restorable(const std::string& name, Done<> done, const Actor& by);
   // Done once it serves there.
   void move(const std::string& name, const GatewayId& gateway, Done<GuestStatus> done,
             const Actor& by = {});

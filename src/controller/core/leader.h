@@ -126,7 +126,7 @@ class Leader {
   ArchiveRestorer archive_restorer_{
       context_,
       {mirror_, chain_, state_, archivers_, kept_specs_, stopper_, deployer_, waiters_, backups_,
-       site_restorer_, stops_, modules_.courier()}};
+       site_restorer_, stops_, modules_.courier(), health_}};
 };
 
 }  // namespace tercet::controller

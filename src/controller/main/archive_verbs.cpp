@@ -40,6 +40,16 @@ void serve_archive_verbs(ManagementApi& api, GuestVerbs& guests) {
             [=](auto& call) { change_hold(call, HoldChange::release(), call.request.holder, {}); });
   api.serve(verbs::kAcceptKeys,
             [=](auto& call) { change_hold(call, HoldChange::accept_keys(), {}, {}); });
+  api.serve(verbs::kRestorable, [&](auto& call) {
+    const Outcome<GuestStatus> guest = api.find_sound_guest(call);
+    if (!guest) return api.refuse(call, guest.error());
+    const auto answer = [done = call.done](Outcome<> restorable) {
+      if (!restorable && restorable.error().kind == Refusal::Kind::kForbidden)
+        restorable.error().message.insert(0, api::kNotRestorable);
+      done(restorable);
+    };
+    controller.check_restorable(call.name, answer, call.by);
+  });
   api.serve(verbs::kFinalBackup,
             [&](auto& call) { controller.find_final_backup(call.name, call.tenant, call.done); });
 

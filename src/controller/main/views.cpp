@@ -228,6 +228,7 @@ api::GuestView view(const GuestStatus& guest) {
   status.late_medians = counters.late_medians;
   status.missed_ticks = counters.missed_ticks;
   show_slips(guest, status);
+  status.stopping = status.awaits_review && guest.spec.archive.value.hold != Hold::kReview;
   status.divergences = counters.divergences;
   status.last_diverged = counters.last_diverged.value;
   status.rebuilds = counters.rebuilds;

@@ -155,12 +155,14 @@ void SeatReconciler::reconcile(GuestId id) {
   }
   if (must_wait_for_its_turn(seen, *guest)) return;
   take_room_for_forgotten_seat(*guest);
-  SeatAction action = decide_seats(seen, *guest, history, budget_);
+  SeatAction action = Wait{};
+  const auto decide = [&] { action = decide_seats(seen, *guest, history, budget_); };
+  state_.lend_room_set_aside(guest->name(), decide);
   if (const auto* seek = std::get_if<SeekRoom>(&action)) {
     const StandbyKeeper::Room room = take_room_of_standbys(*guest, seek->wanted);
     if (room == StandbyKeeper::Room::kComing) return;
     if (room == StandbyKeeper::Room::kMade || preempt_for(*guest, seek->wanted))
-      action = decide_seats(seen, *guest, history, budget_);
+      state_.lend_room_set_aside(guest->name(), decide);
   }
   std::visit([&](const auto& chosen) { apply(*guest, chosen); }, action);
 }

@@ -96,9 +96,10 @@ std::vector<ArchiverStatus> ArchiverSets::status() const {
   for (const cluster::ArchiverRecord& record : records()) {
     const auto watch = watches_.find({record.id, record.address});
     const auto answer = watch == watches_.end() ? std::nullopt : watch->second.answer();
-    status.push_back(answer ? ArchiverStatus{record, true, answer->health.guests,
-                                             answer->health.bytes, answer->is_refilling}
-                            : ArchiverStatus{record});
+    status.push_back(answer
+                         ? ArchiverStatus{record, true, answer->health.guests, answer->health.bytes,
+                                          answer->is_refilling, answer->awaits_first_refill}
+                         : ArchiverStatus{record});
   }
   return status;
 }
@@ -106,6 +107,11 @@ std::vector<ArchiverStatus> ArchiverSets::status() const {
 bool ArchiverSets::answers(const ArchiverAddress& archiver) const {
   const auto watch = watches_.find(archiver);
   return watch != watches_.end() && watch->second.answer();
+}
+
+bool ArchiverSets::has_run_since(const ArchiverAddress& archiver, Store::Revision revision) const {
+  return answers(archiver) &&
+         mirror_.get(cluster::keys::kArchivers + archiver.id).modified <= revision;
 }
 
 const std::pair<const std::string, ArchiverSets::Set>* ArchiverSets::set_for(

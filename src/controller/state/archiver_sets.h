@@ -32,6 +32,8 @@ class ArchiverSets {
   std::vector<ArchiverAddress> all() const;
   std::vector<ArchiverStatus> status() const;
   bool answers(const ArchiverAddress& archiver) const;
+  // If it has restarted after that revision of etcd, it may have come back on an empty disk.
+  bool has_run_since(const ArchiverAddress& archiver, Store::Revision revision) const;
   bool can_archive(const GuestSpec& new_guest) const;
   // For a new module of that guest, which need not exist yet. A tenant's modules and stopped guests
   // may take as much of a disk as they leave spare. So no tenant gets over half of what others

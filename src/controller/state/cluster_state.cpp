@@ -43,6 +43,12 @@ std::set<HostId> hosts_of(const GuestRecord* record) {
   return hosts;
 }
 
+std::vector<placement::Place> places_of(const GuestRecord& record, placement::Fleet& fleet) {
+  std::vector<placement::Place> places;
+  for (const HostId& host : hosts_of(&record)) places.push_back(fleet.place_of(host));
+  return places;
+}
+
 Member member_of(const HostRecord& host) { return {HostId{host.id}, host.address, host.machine}; }
 
 // Its hosts may have had notice of a swap, which only a later replica config takes back.
@@ -464,15 +470,27 @@ void ClusterState::reserve_set_aside(const std::string& name, bool is_reserved) 
   const auto found = set_aside_.find(name);
   if (found == set_aside_.end() || reserved_aside_.contains(name) == is_reserved) return;
   if (reserved_aside_.erase(name) == 0) reserved_aside_.insert(name);
-  std::vector<placement::Place> places;
-  for (const HostId& host : hosts_of(&found->second)) places.push_back(fleet_.place_of(host));
-  fleet_.set_reserved(places, {.disk_mib = start_of(found->second.spec).demand.disk_mib},
-                      is_reserved);
+  fleet_.set_reserved(places_of(found->second, fleet_),
+                      {.disk_mib = start_of(found->second.spec).demand.disk_mib}, is_reserved);
+}
+
+void ClusterState::lend_room_set_aside(const std::string& name,
+                                       const std::function<void()>& search) {
+  if (!reserved_aside_.contains(name)) return search();
+  const std::vector<placement::Place> places = places_of(set_aside_.at(name), fleet_);
+  fleet_.set_reserved(places, {}, false);
+  search();
+  fleet_.set_reserved(places, {}, true);
 }
 
 bool ClusterState::is_set_aside(GuestId id) const {
   return std::ranges::any_of(set_aside_,
                              [&](const auto& each) { return each.second.spec.id == id; });
+}
+
+size_t ClusterState::count_set_aside_on(const HostId& host) const {
+  return std::ranges::count_if(
+      set_aside_, [&](const auto& each) { return hosts_of(&each.second).contains(host); });
 }
 
 void ClusterState::discard_set_aside(const std::string& name) {

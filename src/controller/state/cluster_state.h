@@ -113,6 +113,10 @@ class ClusterState {
   const Guest& bring_back(const cluster::GuestRecord& successor);
   const std::map<std::string, cluster::GuestRecord>& all_set_aside() const { return set_aside_; }
   bool is_set_aside(GuestId id) const;
+  size_t count_set_aside_on(const HostId& host) const;
+  // Lends its pairs of hosts and its slots, but not its disk, to a search for its successor.
+  // Requires: `search` changes nothing.
+  void lend_room_set_aside(const std::string& name, const std::function<void()>& search);
   // Its disk and its pairs of hosts are reserved, but for while they are lent to a successor.
   void reserve_set_aside(const std::string& name, bool is_reserved);
   // For a host on which the guest is not placed.

@@ -167,6 +167,7 @@ struct ArchiverStatus {
   uint64_t guests = 0;
   uint64_t bytes = 0;
   bool is_refilling = false;
+  bool awaits_first_refill = false;
 };
 
 struct ControllerStatus {

@@ -150,7 +150,8 @@ struct AskRoom {
     std::vector<Use> uses;
     bool is_refilling = false;    // It may lack a stopped guest that another of its set has.
     std::vector<uint64_t> blobs;  // The checksums of their hashes, unless any module would fit.
-    TERCET_FIELDS(health, spare, uses, is_refilling, blobs)
+    bool awaits_first_refill = false;  // It has been refilling ever since it started.
+    TERCET_FIELDS(health, spare, uses, is_refilling, blobs, awaits_first_refill)
   };
   TERCET_FIELDS()
 };

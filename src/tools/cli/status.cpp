@@ -108,7 +108,8 @@ void print_leaks(const api::ClusterView& status) {
 }
 
 std::string state_of(const api::GuestView& guest) {
-  if (guest.awaits_review && guest.state == "serving") return "in review";
+  if (guest.awaits_review && guest.state == "serving")
+    return guest.stopping ? "stopping" : "in review";
   return guest.state;
 }
 

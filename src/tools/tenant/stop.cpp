@@ -35,6 +35,16 @@ Result<> confirm(const StopArguments& options) {
   return fail("{} was not stopped", options.name);
 }
 
+// A planned move must not end at its stop.
+Result<> check_restorable(const client::Cluster& cluster, const std::string& name) {
+  const Result<> restorable = cluster.call(api::verbs::kRestorable, name);
+  // Other failures are left to the stop: the guest may be gone, or the leader of an older release.
+  if (restorable || restorable.error().message.find(api::kNotRestorable) == std::string::npos)
+    return {};
+  return fail("{}. So {} was not stopped. With --force it is stopped all the same",
+              restorable.error().message, name);
+}
+
 }  // namespace
 
 void add_stop(Command root) {
@@ -47,13 +57,17 @@ void add_stop(Command root) {
       .value_name("FILE");
   options.password.add_option(command);
   command.flag("--unprotect", options.unprotect, "Even if it was deployed with --protect");
-  command.flag("--force", options.force, "Even if its archivers lack some of what it confirmed");
+  command.flag(
+      "--force", options.force,
+      "Even if its archivers lack some of what it confirmed, or you could not restore its backup");
 
   cluster_order(command, [&](const client::Cluster& cluster) -> Result<std::string> {
     if (options.password.was_given() && options.backup.empty())
       return fail("--password-file goes with --backup");
     TERCET_TRY(confirm(options));
     TERCET_TRY(options.password.read());
+    if (!options.backup.empty() && !options.force)
+      TERCET_TRY(check_restorable(cluster, options.name));
     const auto stop = [&](const api::StopRequest& request) {
       auto verb = options.unprotect ? api::verbs::kStopProtected : api::verbs::kStop;
       const std::string pattern =
