@@ -28,7 +28,7 @@ A model that wrote none of these changes read every removed or changed line of `
 | `EndlessJob.HoldsUpNoUpgrade…` | Its job begins at the start, and not by a request. | **The workload changed so that it still passes.** An endless chain that a request began in C now holds an upgrade up to its limit. That is [by design](work-that-an-upgrade-cannot-see.md), and the changelog has it. The new test of that case has a chain of 20, and no endless one. |
 | The open test of a large ledger's only archiver | `cluster.replaced_ledgers` demands the original with every payment, where it demanded that the restore succeed. | Right, since P105 promises that, and stricter about the books. But its hosts get room for two ledgers. The other case is still expected to fail. |
 | The simulated key attacks | Their receiver rests every 6 ms. Seeds and limits are the same. | **The workload changed after `sim.key-through-two-hosts` failed**, and was tuned twice until it got its key. The direction is right: an attack that [the new wait](bugs/few-reports-slow-a-guest-for-an-hour.md) deafens would pass the bound's tests for nothing. But these receivers now avoid that wait, so **none attacks it**. The attack on real processes has no rests, and may be deaf. |
-| The `same-slips` stories | Of a notice of long work, only the time is compared. A small charge within such work now counts as a debt. | **Less strict**, and it followed failing runs. The first hides which input a notice names, though `DearQueue` refuses requests by that. By the second, comparisons can end sooner. That is consistent with the bound, since the charge is counted, but the same slips no longer suffice for the same outputs. |
+| The `same-slips` stories | Of a notice of long work, only the time is compared. A small charge within such work now counts as a debt. | **Less strict**, and it followed failing runs. The first hides which input a notice names. `DearQueue` refused requests by that, until it was [undone](bugs/dear-queue-refuses-and-reorders.md). By the second, comparisons can end sooner. That is consistent with the bound, since the charge is counted, but the same slips no longer suffice for the same outputs. |
 
 Also, `promises.roll` started only from format 3. `promises.roll.from-format-4` now starts from 0.2.0.
 
@@ -125,6 +125,9 @@ A fifth model read each change to an existing case or helper in these.
 | `test_destructive_commands.py`, `restores_story.cpp` | A helper is shared. | As strict |
 | `replica/driver.cpp`, `bookkeeper.c` | New helpers, routes and answers | As strict. The old routes do what they did. |
 | `planted/bugs.toml` | Three edits follow their code, and five are new. | As strict: each plants the same fault. |
+| The gateway's `overload_test.cpp` | `DearGuest.IsGivenOnlyWhatComesBefore…` is deleted. | **Less strict**, but it was new, and went with [its mend](bugs/dear-queue-refuses-and-reorders.md). That burst is still expected to fail. |
+| `test_open_operator.py` | The test of strangers whom an upgrade holds is plain, in `cluster.upgraded_tokens`. | Stricter |
+| `test_replaced_ledgers.py` | It awaits the successor's config on any host, and not on `h1`. | As strict: the cut comes no later, and no check changed. |
 
 ## Sentences that might weaken a promise
 

@@ -5,4 +5,3 @@ Found by: a model's checks of the mends. Each has a script of that name, and is 
 | script | how it showed | cause | a possible mend |
 | --- | --- | --- | --- |
 | `overlap-takes-the-timer-that-requests-await` | Five cards were charged, and their requests got 502. | Only the new program gets stored timers. | Give them to an old one that has open requests. |
-| `fetched-receipts-overrun-the-reserve` | Of 80 orders with receipts of 200 kB, 23 were charged and not booked. | A GET's result never waits for room, and its charge enters the mean as zero. | Have it wait, and count the charge when it ends. |
