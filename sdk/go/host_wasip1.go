@@ -1,6 +1,7 @@
 package tercet
 
 import (
+	"bytes"
 	"errors"
 	"net"
 	"os"
@@ -113,6 +114,9 @@ type event struct {
 // From the word to save on.
 var isSaving atomic.Bool
 
+// The question about work fits in this. It must take no memory, since it is put to a full guest.
+var smallEvent [32]byte
+
 // nextEvent does not wait, as that would stop every goroutine. Only one goroutine may call it.
 func nextEvent() (event, bool) {
 	size := hostWait(0)
@@ -124,8 +128,16 @@ func nextEvent() (event, bool) {
 		kind, status uint32
 		texts        [4]struct{ address, size uint32 }
 	}
-	buffer := make([]byte, size)
+	buffer := smallEvent[:]
+	if int(size) > len(buffer) {
+		buffer = make([]byte, size)
+	}
 	hostRead(unsafe.Pointer(&raw), unsafe.Pointer(&buffer[0]), size)
+	if raw.kind == kindWorkQuery {
+		return event{id: raw.id, kind: raw.kind}, true
+	} else if int(size) <= len(smallEvent) {
+		buffer = bytes.Clone(buffer)
+	}
 	text := func(index int) []byte {
 		return buffer[raw.texts[index].address-raw.texts[0].address:][:raw.texts[index].size]
 	}

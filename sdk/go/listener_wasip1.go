@@ -23,7 +23,7 @@ func (own listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	beginServing()
-	openConnections.Add(1)
+	countConnection()
 	return connection{accepted.(*net.TCPConn), new(sync.Once)}, nil
 }
 

@@ -28,7 +28,7 @@ func serve(handler http.Handler) error {
 }
 
 func serveConnection(accepted *net.TCPConn, handler http.Handler) {
-	openConnections.Add(1)
+	countConnection()
 	defer openConnections.Add(-1)
 	defer accepted.Close()
 	defer func() {

@@ -38,6 +38,7 @@ func init() {
 			return
 		}
 		ownJobs = runtime.NumGoroutine()
+		reserveDump()
 		go func() {
 			lastOwnJob = ownNumber()
 			hostReportWork(askMe)
@@ -77,26 +78,42 @@ const (
 
 var dump []byte
 
-// Nil if they are too many.
-func allStacks() [][]byte {
-	for size := max(len(dump), bytesPerStack*runtime.NumGoroutine()); size <= largestDump; size *= 2 {
-		if len(dump) < size {
-			dump = make([]byte, size)
-		}
-		if used := runtime.Stack(dump, true); used < size {
-			return bytes.Split(dump[:used], []byte("\n\n"))
-		}
+// The memory may be full when the host asks. So the room for a dump is taken along with a
+// connection, whose request can be undone.
+func countConnection() {
+	openConnections.Add(1)
+	reserveDump()
+}
+
+func reserveDump() {
+	if needed := min(bytesPerStack*(ownJobs+int(openConnections.Load())), largestDump); len(dump) < needed {
+		dump = make([]byte, min(2*needed, largestDump))
 	}
-	return nil
+}
+
+// Nil if they are too many.
+func allStacks() []byte {
+	if bytesPerStack*runtime.NumGoroutine() > largestDump {
+		return nil
+	}
+	for {
+		if used := runtime.Stack(dump, true); used < len(dump) {
+			return dump[:used]
+		} else if len(dump) == largestDump {
+			return nil
+		}
+		dump = make([]byte, largestDump)
+	}
 }
 
 // An idle connection has one goroutine, which waits for input.
 func hasUnmarkedWork() bool {
-	// The memory may be too full for a dump.
 	if runtime.NumGoroutine() > ownJobs+int(openConnections.Load()) {
 		return true
 	}
-	for _, stack := range allStacks() {
+	for stacks := allStacks(); len(stacks) > 0; {
+		var stack []byte
+		stack, stacks, _ = bytes.Cut(stacks, []byte("\n\n"))
 		head, _, _ := bytes.Cut(stack, []byte("\n"))
 		if numberOf(head) > lastOwnJob && !bytes.Contains(head, []byte("[IO wait")) {
 			return true
