@@ -95,6 +95,10 @@ files::Outcome<> commit(ProcessContext& context, files::Transaction& transaction
   const files::Outcome<> outcome = transaction.commit(context.calendar_time());
   if (outcome) context.reserve.on_commit(size);
   if (outcome && is_managed) last_room.on_commit(transaction.pages_taken(), is_booking);
+  for (const files::AgendaWrite& write : transaction.agenda_writes()) {
+    if (outcome && write.queue == AgendaQueue::kTimers && write.value)
+      context.outside.on_timer_set(std::max<int64_t>(files::load_at<int64_t>(*write.value, 0), 0));
+  }
   last_room.set_in_timer(false);
   context.apply_reserve();
   return outcome;
