@@ -51,6 +51,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [Why three attacks still get a key](keys-by-crashes-and-starts.md): crashes, pauses and starts.
 - [A vote on time before the state has come](a-vote-before-the-state.md): tried for large guests, and left out.
 - [One clock and a held call](one-clock-and-a-held-call.md): why a timer can still overtake a call.
+- [What a host cannot do for a guest](what-a-host-cannot-do-for-a-guest.md): why three bugs stay open.
 - [Details of the schedule](details-of-the-schedule.md): reasons that its pages leave out.
 - [Leak trials before the meter](earlier-leak-trials.md): every sender and channel, on separate machines.
 - [A meter that only counts](a-meter-that-only-counts.md): what one host can have told a guest.

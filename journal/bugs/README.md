@@ -395,6 +395,8 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A full store went on charging cards that it could not book](full-store-charges-without-end.md)
 - [Nearly full archivers stranded a planned move](fullish-archivers-strand-a-planned-move.md)
 - [Gaps in what an upgrade, or a full guest's restart, sees](gaps-in-what-an-upgrade-sees.md)
+- [The question about work crashed a full Go guest](work-query-crashes-a-full-go-guest.md)
+- [An overlap took the timer that requests awaited](overlap-takes-the-timer-that-requests-await.md)
 - [A gateway showed a certificate that was not yet valid](gateway-shows-a-certificate-out-of-date.md)
 - [Go charges inside a transaction](go-charges-inside-a-transaction.md)
 - [Go flushes a reply inside a transaction](go-flushes-a-reply-inside-a-transaction.md)

@@ -8,7 +8,7 @@ Found by: a model's outside check of the limits that the documents admit.
 
 **Cause.** `arc4random`, `math/rand` and `Math.random` keep their state in the guest's memory.
 
-**Mend.** `tercet.h`, Go's overlay and the JavaScript runtime have each draw ask the host. Reseeding would need a sign of a restore, which a guest is not given. A generator that a program or a crate seeds itself still repeats.
+**Mend.** `tercet.h`, Go's overlay and the JavaScript runtime have each draw ask the host. Reseeding would need a sign of a restore, which a guest is not given. A generator that a program or a crate seeds itself [still repeats](../what-a-host-cannot-do-for-a-guest.md).
 
 **Test.** `test_dice.py`
 

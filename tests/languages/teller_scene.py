@@ -20,6 +20,11 @@ class TellerScene(ClusterTest):
     def upgrade(self, *flags, check=True):
         return self.cluster.run("upgrade", "shop", "--env=RELEASE=2", *flags, check=check)
 
+    def fill_memory(self):
+        for size in (1_000_000, 100_000, 8000):
+            while self.ask(f"/leak?{size}").status == 200:
+                pass
+
     def begin_waiting(self, path):
         reply = self.pool.submit(self.ask, path)
         wait_until("it waits", lambda: "waiting" in self.cluster.run("logs", "shop").stdout)

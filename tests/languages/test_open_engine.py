@@ -2,7 +2,7 @@
 
 from concurrent.futures import wait
 
-from harness import request, wait_until
+from harness import BUILD, request, wait_until
 from open_bugs import demand, open_bug
 from teller_scene import TellerScene
 
@@ -20,6 +20,35 @@ class OpenBugs(TellerScene):
         self.bank.answering.set()
         wait([first, second])
         demand(len(self.charges) == 1, f"one order was charged {len(self.charges)} times")
+
+    @open_bug
+    def test_work_after_a_reply_ends_though_requests_have_filled_the_memory(self):
+        self.serve("teller-go", "--restart-on-crash", "--memory-mib=48")
+        self.ask("/capture-with-a-receipt")
+        wait_until("the bank is asked", lambda: self.charges)
+        while self.ask("/leak?1000000").status == 200:
+            pass
+        self.ask("/booked")
+        self.bank.answering.set()
+        wait_until("the work has ended", lambda: "starts again" in self.cluster.run("logs", "shop").stdout or self.ask("/booked").body)
+        demand(self.ask("/booked").body == b"+", "the charge was never booked")
+
+    @open_bug
+    def test_an_upgrade_awaits_work_that_is_queued_for_a_job_of_the_start(self):
+        self.serve("teller-go", "--restart-on-crash", "--env=HAS_A_WORKER=1")
+        self.ask("/book")
+        self.ask("/queue")
+        demand(self.upgrade(check=False).returncode != 0, "the upgrade took over, and the order is gone")
+
+    @open_bug
+    def test_a_generator_that_was_seeded_once_draws_anew_after_a_restore(self):
+        self.cluster = self.start(hosts=7)
+        self.cluster.run("deploy", "shop", BUILD / "languages/teller-go.wasm", "--listen")
+        self.ask("/roll")
+        self.cluster.run("backup", "shop", self.cluster.folder / "backup")
+        self.cluster.run("restore", "copy", self.cluster.folder / "backup")
+        first, second = (int(self.cluster.insist(name, "GET", "/roll").body) for name in ("shop", "copy"))
+        demand(first != second, f"both drew {first}")
 
     @open_bug
     def test_go_without_the_overlay_reads_the_largest_body_whole(self):

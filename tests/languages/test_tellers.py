@@ -231,6 +231,14 @@ class Tellers(TellerScene):
         self.bank.answering.set()
         self.upgrade("--time-limit=60s")
 
+    def test_charged_requests_that_await_a_stored_timer_are_answered_in_an_overlap(self):
+        self.serve("teller-go", "--overlap", "--env=GATHERS=1")
+        payments = [self.pool.submit(self.ask, "/charge-and-gather") for _ in range(5)]
+        wait_until("the bank is asked", lambda: len(self.charges) == 5)
+        self.upgrade()
+        self.bank.answering.set()
+        self.assertEqual([payment.result().status for payment in payments], [200] * 5)
+
     def upgrade_amid_payouts(self, guest, is_begun_by_request):
         self.serve(guest, "--overlap", "--restart-on-crash", *["--env=PAYS_OUT=1"] * (not is_begun_by_request), answered_at_once=5)
         if is_begun_by_request:
@@ -293,6 +301,19 @@ class Tellers(TellerScene):
         self.serve("teller-go", "--restart-on-crash", "--memory-mib=48")
         statuses = [self.ask("/keep").status for _ in range(24)]
         self.assertEqual(statuses[statuses.index(500):][:9], [500] * 8 + [200])
+
+    def test_a_go_guest_with_no_memory_left_can_say_that_it_has_work(self):
+        self.serve("teller-go", "--restart-on-crash", "--memory-mib=48")
+        self.ask("/sleep-later")
+        self.fill_memory()
+        self.assertEqual([self.ask("/leak?1000000").status for _ in range(16)], [500] * 16)
+
+    def test_a_go_guest_with_no_memory_left_can_say_that_it_has_no_work(self):
+        self.serve("teller-go", "--restart-on-crash", "--memory-mib=48")
+        self.fill_memory()
+        wait_until("it serves again", lambda: self.ask("/leak?1000000").status == 200)
+        wait_until("the log says why", lambda: "starts again" in self.cluster.run("logs", "shop").stdout)
+        self.assertIn("memory stays full", self.cluster.run("logs", "shop").stdout)
 
     def test_a_go_guest_whose_memory_stays_full_ends_its_unmarked_work_first(self):
         self.serve("teller-go", "--restart-on-crash", "--memory-mib=48")

@@ -5,9 +5,11 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"math/rand"
 	"net/http"
 	"os"
 	"runtime"
+	"strconv"
 	"sync"
 	"time"
 
@@ -20,6 +22,9 @@ var (
 	table       [][]byte
 	flush       = time.AfterFunc(time.Hour, func() {})
 	garbage     []byte
+	dice        *rand.Rand
+	queue       = make(chan time.Duration, 1)
+	batch       = make(chan struct{})
 	neverCalled context.CancelFunc
 )
 
@@ -154,6 +159,28 @@ func route(reply http.ResponseWriter, request *http.Request) {
 			}
 			book(nothing)
 		}()
+	case "/charge-and-gather":
+		charge()
+		tercet.Transact(func(tx *tercet.Tx) error { tx.SetTimer("batch", time.Now().Add(time.Second), nil); return nil })
+		<-batch
+	case "/capture-with-a-receipt":
+		go func() {
+			charge()
+			garbage = make([]byte, 4_000_000)
+			book(nothing)
+		}()
+	case "/queue":
+		queue <- time.Hour
+	case "/sleep-later":
+		go time.Sleep(time.Hour)
+	case "/roll":
+		if dice == nil {
+			dice = rand.New(rand.NewSource(rand.Int63()))
+		}
+		fmt.Fprint(reply, dice.Int63())
+	case "/leak":
+		size, _ := strconv.Atoi(request.URL.RawQuery)
+		table = append(table, make([]byte, size))
 	case "/crowd":
 		for range 1000 {
 			go time.Sleep(time.Hour)
@@ -209,6 +236,16 @@ func main() {
 				}
 			}
 		}()
+	}
+	if os.Getenv("HAS_A_WORKER") != "" {
+		go func() { time.Sleep(<-queue); book(nothing) }()
+	}
+	if os.Getenv("GATHERS") != "" {
+		tercet.OnTimer(func(*tercet.Tx, tercet.Timer) error {
+			close(batch)
+			batch = make(chan struct{})
+			return nil
+		})
 	}
 	if os.Getenv("PAYS_OUT") != "" {
 		go payOut()

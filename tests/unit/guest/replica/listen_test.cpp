@@ -1,5 +1,7 @@
 // A guest with --listen: docs/listening.md. Its upgrades here are those of earlier formats, whose
 // logs must replay as they ran. upgrade_steps_test.cpp has today's.
+#include <gtest/gtest-spi.h>
+
 #include <gtest/gtest.h>
 
 #include "common/exchange/large_body.h"
@@ -672,6 +674,15 @@ TEST_F(LargeResults, WaitHoweverLongForAServerThatSaysItWillTakeThem) {
   answer_them(server);
   server.run_for(5s);
   EXPECT_EQ(server.ask({"/ticks"}).number(), kCalls);
+}
+
+TEST_F(LargeResults, OpenBugLeaveTheGatewayOpenThoughAServerNeverAsksForThem) {
+  if (test::tested_format() < Format::kFifth) GTEST_SKIP() << "earlier formats drop them";
+  Server server = with_open_calls("close");
+  answer_them(server);
+  server.run_for(1s);
+  const bool refuses_requests = server.replica().has_most_waiting_results();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(refuses_requests), "refuses_requests");
 }
 
 TEST_F(LargeResults, KeepNoRequestFromAServerThatSpinsAndNeverAsksForThem) {
