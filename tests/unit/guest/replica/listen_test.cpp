@@ -679,8 +679,9 @@ TEST_F(LargeResults, WaitHoweverLongForAServerThatSaysItWillTakeThem) {
 TEST_F(LargeResults, OpenBugLeaveTheGatewayOpenThoughAServerNeverAsksForThem) {
   if (test::tested_format() < Format::kFifth) GTEST_SKIP() << "earlier formats drop them";
   Server server = with_open_calls("close");
-  answer_them(server);
-  server.run_for(1s);
+  const Bytes body(12 << 20, 'x');
+  for (uint64_t call = 1; call <= kCalls; ++call) server.deliver(CallResult{call, {200, "", body}});
+  server.run_for(5s);
   const bool refuses_requests = server.replica().has_most_waiting_results();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(refuses_requests), "refuses_requests");
 }
