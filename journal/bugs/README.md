@@ -386,7 +386,6 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A damaged journal passed for a shorter one](flipped-bit-in-the-archive-charges-twice.md)
 - [A forced recovery dropped inputs that the gateway had (K2, K3)](forced-recovery-drops-inputs-that-a-gateway-has.md)
 - [A forced upgrade loses the calls of the new program's start](forced-rollback-loses-the-starts-calls.md)
-- [Open bugs that checks of the last mends found](found-in-the-last-mends.md)
 - [A restored state lingered on a host, in the clear](restored-state-lingers-in-the-clear.md)
 - [One slow request had hundreds of cheap ones refused](one-report-refuses-cheap-requests.md)
 - [Four replicas lose payments with a zone](four-replicas-lose-payments-with-a-zone.md)
