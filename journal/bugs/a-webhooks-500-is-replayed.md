@@ -10,4 +10,6 @@ Found by: a model's outside check of clients.
 
 **Options.** A new key after a replayed failure breaks P80. Not recording a 5xx breaks P35. Under either, a guest that books an event and then throws books it again. Only the receiver knows that it did nothing, and it can say so with `Tercet-Nothing-Done`. The code is unchanged, and webhooks.md now says this.
 
-**Test.** `test_a_guest_that_did_nothing_with_a_signed_webhook_gets_it_again` shows that this way out works.
+**Why no mend exists.** One guest fails before it books the event. Another books it, perhaps only in memory or by a call, and then fails. Their replies are the same, and in a concurrent server a host cannot tell which request changed what. The first needs a second delivery, and P35 forbids one for the second.
+
+**Test.** `test_a_guest_that_failed_at_a_webhook_gets_it_again` is expected to fail. `test_a_guest_that_did_nothing_with_a_signed_webhook_gets_it_again` shows that this way out works.

@@ -31,6 +31,21 @@ class Siblings(ShopTest):
         self.assertRegex(self.call("shop", "http://books.tercet/book/2"), "^200 2 1 shop ")
         self.assertEqual(self.call("shop", "http://books.tercet/large"), "200 " + "x" * 600_000)
 
+    def test_calls_wait_for_the_callees_allowance_of_bytes(self):
+        cluster = self.start(hosts=6)
+        cluster.deploy("books", "mirror", "--bandwidth-mib=1")
+        cluster.deploy("shop", "mirror", "--allow-call=http://books.tercet")
+        orders = [fresh_key() | {"X-To": "http://books.tercet/make/1"} for _ in range(6)]
+
+        def upload(headers):
+            return cluster.insist("shop", "POST", "/forward", bytes(1_000_000), headers).status
+
+        for order in orders:
+            upload(order | {"Prefer": "respond-async"})
+        for order in orders:
+            wait_until("its call has ended", lambda: upload(order) != 409)
+            self.assertEqual(upload(order), 200)
+
     def test_each_call_is_carried_out_once_while_hosts_and_gateways_fail(self):
         cluster = self.start(hosts=8, gateways=2)
         cluster.deploy("shop", "trader", "--allow-call=http://books.tercet")

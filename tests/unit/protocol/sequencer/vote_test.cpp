@@ -1,5 +1,6 @@
 #include "protocol/sequencer/vote.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/times.h"
@@ -34,6 +35,14 @@ TEST(OutputVote, CopiesOfDifferentTimesAreNotIdentical) {
   OutputVote vote;
   vote.cast(0, reply("yes", 1ms), kThree);
   EXPECT_FALSE(vote.cast(1, reply("yes", 2ms), kThree).passed);
+}
+
+TEST(OutputVote, OpenBugPassesNothingThatTwoOfFourSeatsGetWrongAlike) {
+  constexpr Quorum kFour{0b1111};
+  OutputVote vote;
+  ASSERT_FALSE(vote.cast(0, reply("wrong"), kFour).passed);
+  const bool has_passed = vote.cast(1, reply("wrong"), kFour).passed;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_passed), "has_passed");
 }
 
 }  // namespace
