@@ -418,6 +418,9 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [One trouble of two hosts was charged many times](ladder-strands-a-guest.md)
 - [A large ledger never regained its fourth replica](large-ledger-never-regains-its-fourth-replica.md)
 - [A large result gave clients each other's replies](large-result-gives-clients-each-others-replies.md)
+- [A stopping gateway sent a call as it left](stopping-gateway-sends-a-call-as-it-leaves.md)
+- [A late successor dropped open orders](late-successor-drops-open-orders.md)
+- [A stale report of a clean handover lost a payment](stale-clean-handover-loses-a-payment.md)
 - [The last gateway left calls behind](last-gateway-sends-calls-that-it-abandons.md)
 - [An archiver took its own copy in S3 for another's](late-put-stops-the-s3-copy.md)
 - [leaders-death-amid-replace-leaves-no-guest](leaders-death-amid-replace-leaves-no-guest.md)

@@ -113,6 +113,39 @@ class PlannedSteps(ShopTest):
 
         self.assertEqual(self.order_during(pause, 10_000, via=["g1"], count=100), [200] * 100)
 
+    @quiet
+    def test_a_gateway_that_stops_gets_its_clients_replies_from_a_late_successor(self):
+        cluster = self.start(hosts=3, gateways=2)
+
+        def stop():
+            cluster.send(signal.SIGSTOP, "g2")
+            try:
+                wait_until("g2 is down", lambda: [each["state"] for each in cluster.status()["gateways"]] == ["up", "down"])
+                cluster.send(signal.SIGTERM, "g1")
+                time.sleep(5)  # Longer than it waits for a successor.
+            finally:
+                cluster.send(signal.SIGCONT, "g2")
+            wait_until("it serves on g2", lambda: [cluster.guest("shop")[key] for key in ("gateway", "state")] == ["g2", "serving"])
+
+        self.assertEqual(self.order_during(stop, via=["g1"]), [200] * 10)
+        cluster.await_exit("g1")
+
+    @quiet
+    def test_a_gateway_that_has_stayed_for_one_call_sends_no_other_as_it_leaves(self):
+        cluster = self.start(hosts=3, gateways=2)
+        cluster.deploy("shop", "capturer", f"--env=BANK={self.bank.origin}/", "--allow-call", self.bank.origin, "--gateway=g1")
+        cluster.kill("g2")
+        wait_until("g2 is down", lambda: [each["state"] for each in cluster.status()["gateways"]] == ["up", "down"])
+        # Each call takes longer than g1 waits for a successor, or lingers.
+        self.bank.is_held = lambda *call: self.bank.note(*call) or time.sleep(5)
+        cluster.insist("shop", "POST", "/")
+        wait_until("the bank has the reservation", lambda: self.bank.arrivals)
+        cluster.kill("g1", how=signal.SIGTERM)
+        cluster.up()
+        wait_until("the bank has the capture", lambda: self.bank.arrivals == [1, 2])
+        wait_until("it has ended", lambda: b"-1" not in cluster.insist("shop", "GET", "/").body)
+        self.assertEqual(cluster.insist("shop", "GET", "/").body, b"200 200")
+
     def bill_during(self, step, gateway, *flags, count=1):
         self.cluster.deploy("shop", "biller", f"--env=BANK={self.bank.origin}/", "--allow-call", self.bank.origin,
                             "--gateway", gateway, *flags)

@@ -14,6 +14,9 @@ namespace {
 
 using Cause = Handover::Cause;
 
+// A gateway serves on 1.5 s after it began a drain of up to 0.6 s, and may be unable to say so.
+constexpr Duration kHandoverHolds = 900ms;
+
 // The guests that a gateway has on some hosts.
 struct Neighbours {
   int of_same_tenant = 0;
@@ -202,7 +205,8 @@ Takeover describe_takeover(const Observation& seen, const Handover& handover) {
       handover.cause == Handover::Cause::kPlanned || handover.cause == Handover::Cause::kOrdered;
   std::vector<GatewayId> former = guest.assignment().takeover.former_gateways;
   add_former_gateway(former, last);
-  const bool is_clean = report && report->is_handed_over.value;
+  const bool is_clean =
+      report && report->is_handed_over.value && seen.now - guest.handed_over_at < kHandoverHolds;
   Duration longest_lag{};
   if (is_clean) {
     for (const auto& seat : report->replicas | std::views::take(guest.assignment().seats.size()))
@@ -211,7 +215,7 @@ Takeover describe_takeover(const Observation& seen, const Handover& handover) {
   return {.is_excused = handover.is_excused(),
           .is_clean = is_clean,
           .third_seat_wait = are_all_heard ? std::max(0ns, timings::kThirdSeatWait - outage) : 0ns,
-          // One that is stopping never serves on.
+          // One that is stopping may be gone. If it serves on, it claims its clients' replies.
           .awaits_last_gateway = is_planned && !seen.health.is_leaving(last),
           .former_gateways = std::move(former),
           .longest_lag = longest_lag,

@@ -38,7 +38,8 @@ struct Guest {
   RealTime epoch_since;
   uint64_t epoch_version = 0;                // Older reports speak of another epoch.
   std::optional<GuestReport> report;         // The latest of this epoch.
-  SavedMark mark;                            // Likewise. See cluster::SavedMarks.
+  RealTime handed_over_at;                   // Since when such reports have had `is_handed_over`.
+  SavedMark mark;                            // The latest. See cluster::SavedMarks.
   std::map<HostId, ReplicaStatus> replicas;  // How long each has been as that report says,
   ReplicaStatus standby;                     // its standby, if it has one,
   ReplicaStatus reserve;                     // and its reserve.

@@ -561,6 +561,7 @@ bool ClusterState::take(const GuestReport& report, RealTime made_at) {
       report.reserve.value != guest.reserve.state) {
     guest.reserve = {report.reserve.value, context_.loop.now()};
   }
+  if (!guest.report || !guest.report->is_handed_over.value) guest.handed_over_at = made_at;
   guest.report = report;
   sample_rate(guest);
   if (report.state != GuestState::kRecovering && report.state != GuestState::kDeposed) {

@@ -463,7 +463,8 @@ void GuestFrontend::close(ByteView reason) {
     queue->refuse_unsealed(RealTime::max(), reason);
   }
   std::vector<ClaimedReplies::Claimant> owed = claims_.take_overdue(RealTime::max());
-  if (move_.has_begun() && options_.pass_on && format_rules::claims_replies(sequencer_.format())) {
+  if (move_.is_expected() && options_.pass_on &&
+      format_rules::claims_replies(sequencer_.format())) {
     std::ranges::move(
         pending_.take_claimants(sequencer_.commit_index(), reply_timeout(loop_.now())),
         std::back_inserter(owed));

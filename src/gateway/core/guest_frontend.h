@@ -46,6 +46,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   void count_refusal();
   void quiesce(Task drained) { move_.begin(std::move(drained), loop_.now()); }
   void resume() { move_.cancel(); }
+  void serve_until_moved() { move_.put_off(); }
   // As PendingRequests::spare_for_backup().
   bool conclude_backup(Index snapshot);
   ReviewStatus review() const;

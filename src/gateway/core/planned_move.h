@@ -25,7 +25,13 @@ class PlannedMove {
     has_begun_ = false;
     drained_ = nullptr;
   }
+  // As cancel(), but the guest may still move at any moment, with no second drain.
+  void put_off() {
+    cancel();
+    is_put_off_ = true;
+  }
   bool has_begun() const { return has_begun_; }
+  bool is_expected() const { return has_begun_ || is_put_off_; }
 
   // Takes the next step, if a move has begun. Once the guest is ready, it returns the task that
   // begin() was given, and otherwise null. `is_busy` is true while replies or results are to come.
@@ -51,6 +57,7 @@ class PlannedMove {
 
   protocol::Sequencer& sequencer_;
   bool has_begun_ = false;
+  bool is_put_off_ = false;
   Task drained_;
   RealTime deadline_;
 };

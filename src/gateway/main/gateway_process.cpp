@@ -46,6 +46,8 @@ constexpr Duration kLastCalls = 5s;
 constexpr Duration kNextCall = 250ms;  // For the call that a result leads to.
 // A guest that has not moved by then has no controller, or no other gateway that is up.
 constexpr Duration kNoSuccessor = 3s;
+constexpr Duration kLongestStay = kLastCalls + front::OutboundCaller::kLongestTimeout;
+constexpr Duration kLongestDrain = 1s;  // See PlannedMove.
 constexpr Duration kLongestHop = 500ms;
 constexpr uint32_t kMaxThreads = 64;
 // The most clients that a server takes, and the calls, links and files beside them.
@@ -199,7 +201,7 @@ class GatewayRole final : public node::NodeRole {
   void leave(Task done) override {
     routes_.is_leaving = true;
     await_calls([this] { return agent_->knows_other_gateways(); },
-                [this, done] { hand_guests_over(done); });
+                node_.loop().now() + kLongestStay, [this, done] { hand_guests_over(done); });
   }
 
   void count(api::NodeCounters& into) const override {
@@ -261,7 +263,7 @@ class GatewayRole final : public node::NodeRole {
 
  private:
   // Until their results are in their guests' logs.
-  void await_calls(const std::function<bool()>& is_needless, const Task& then) {
+  void await_calls(const std::function<bool()>& is_needless, RealTime limit, const Task& then) {
     if (is_needless()) return then();
     gateway_.refuse_requests_that_may_call();
     const auto is_over = [=, this, began = node_.loop().now()] {
@@ -271,8 +273,7 @@ class GatewayRole final : public node::NodeRole {
              now > (gateway_.has_calls_ahead() ? std::max(began, call_under_way_at_) + kLastCalls
                                                : call_under_way_at_ + kNextCall);
     };
-    wait_for(is_over, node_.loop().now() + kLastCalls + front::OutboundCaller::kLongestTimeout,
-             then);
+    wait_for(is_over, limit, then);
   }
 
   void hand_guests_over(const Task& done) {
@@ -283,10 +284,28 @@ class GatewayRole final : public node::NodeRole {
       };
       wait_for(is_rid_of_calls, node_.loop().now() + kNoSuccessor, [=, this] {
         if (is_rid_of_calls()) return give_last_answers(done);
-        for (const auto& [guest, name] : names_) gateway_.resume(guest);
-        await_calls([this] { return names_.empty(); }, [this, done] { give_last_answers(done); });
+        stay_for_calls(node_.loop().now() + kLongestStay, done);
       });
     });
+  }
+
+  // The agent goes on offering the guests to others. Those that nobody takes are drained again, or
+  // they could send a call while this gateway leaves.
+  void stay_for_calls(RealTime limit, const Task& done) {
+    for (const auto& [guest, name] : names_) gateway_.serve_until_moved(guest);
+    const Task go_or_stay = [this, limit, done] {
+      if (gateway_.has_unsaved_calls() && node_.loop().now() < limit)
+        return stay_for_calls(limit, done);
+      give_last_answers(done);
+    };
+    await_calls([this] { return names_.empty(); }, limit,
+                [this, go_or_stay] { drain_guests(go_or_stay); });
+  }
+
+  void drain_guests(const Task& then) {
+    const auto left = std::make_shared<size_t>(names_.size());
+    for (const auto& [guest, name] : names_) gateway_.quiesce(guest, [left] { --*left; });
+    wait_for([left] { return *left == 0; }, node_.loop().now() + kLongestDrain, then);
   }
 
   // It stays for the requests that it has passed on or claimed, and for questions about its calls.

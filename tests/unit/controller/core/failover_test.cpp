@@ -247,6 +247,24 @@ TEST_F(Failover, EachNewGatewayIsToldHowFarTheLogWasSaved) {
   EXPECT_LT(record("shop").assignment.takeover.third_seat_wait, 400ms) << "it has waited already";
 }
 
+TEST_F(Failover, AHandoverIsCleanOnlyWhileItsGatewayCannotHaveServedOn) {
+  const auto is_clean_after = [&](Duration age, const char* from, const char* to) {
+    Gateway& owner = gateways.at(from);
+    GuestReport& report = owner.reports.begin()->second;
+    report.format = Format::kThird;
+    report.is_handed_over = {true};
+    owner.agent.value().report(report);
+    wait(age);
+    kill(from);
+    EXPECT_TRUE(reaches(to, 1s));
+    return record("shop").assignment.takeover.is_clean;
+  };
+  EXPECT_TRUE(is_clean_after(2ms, "g1", "g2"));
+  start_gateway("g1");
+  wait(1s);
+  EXPECT_FALSE(is_clean_after(2s, "g2", "g1"));
+}
+
 TEST_F(Failover, ABusyGatewayShedsGuestsToAnIdleOne) {
   kill("g2");
   wait(1s);
