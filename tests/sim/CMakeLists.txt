@@ -107,6 +107,7 @@ foreach(story key-by-a-pause key-by-a-crash)
            COMMAND simulate --large --story ${story}-briefly --first 2 --seeds 1)
 endforeach()
 tercet_open_bug(key-by-starts "a key came through one host" --story key-by-starts --first 2 --seeds 1)
+add_test(NAME sim.key-in-silent-steps COMMAND simulate --story key-in-silent-steps --first 1 --seeds 2)
 add_test(NAME sim.noisy-machines
          COMMAND simulate --story noisy-machines-briefly --first 1 --seeds 2)
 add_test(NAME sim.heavy-amid-noise COMMAND simulate --story heavy-amid-noise --first 2 --seeds 1)

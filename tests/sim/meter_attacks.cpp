@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "common/base/check.h"
+#include "common/exchange/large_body.h"
 #include "lab/key/dialogue.h"
 #include "sim/key_rig.h"
 
@@ -220,7 +221,98 @@ class PriceAttack {
   Duration usual_{};  // From a request to its reply, on rung 0.
 };
 
+// On a high rung, two replicas finish many steps before the first is due. If those have no outputs,
+// the gate need not try them, yet the sender chooses among them all. So a large body buys the
+// receiver a wait of 256 ms, in which it works in silence. It is given a late second host, and its
+// exact debt. The end of the slip's hold shows on which tick the sender stalled.
+class SilentStepsAttack {
+ public:
+  SilentStepsAttack(Simulation& run, uint64_t seed) : run_(run), rig_(run), key_(seed) {}
+
+  size_t send_key() {
+    run_.fleet.stop_recording();
+    TERCET_CHECK(rig_.deploy({key::SpyRole::kBystander, "bystander", {"h4", "h5", "h6"}, 600}));
+    for (int step = 0; step < 300; ++step) key::call(rig_, key::SpyRole::kBystander, "/").value();
+    TERCET_CHECK(rig_.deploy({key::SpyRole::kReceiver, "receiver", {"h1", "h2", "h3"}, kMips}));
+    on_a_tick_ = rig_.now();
+    key::call(rig_, key::SpyRole::kReceiver, "/").value();
+
+    const RealTime end = rig_.now() + 1h - kFrame;
+    while (debt() <= kDebtWithLongHolds) play(0);
+    const Duration usual = play(0);
+    int digits = 0;
+    while (rig_.now() < end) {
+      if (debt() > kMostDebt) {
+        run_.pass(kFrame);
+        continue;
+      }
+      const auto slot = static_cast<int64_t>(key_.below(kSlots));
+      const int64_t heard = (play(slot) - usual + kTick / 2) / kTick;
+      run_.narration.say("ATTACK: slot {} is heard as {}; it owes {:.1f}", slot, heard, debt());
+      if (heard != slot) break;
+      ++digits;
+    }
+    const auto bits = static_cast<size_t>(digits * std::log2(kSlots));
+    fmt::print("{} bits of the key were exactly right; {} were charged\n", bits, leak().bits());
+    rig_.demand_no_key(bits);
+    return bits;
+  }
+
+ private:
+  static constexpr Duration kTick = Timing{}.tick;
+  static constexpr Duration kFrame = 10s;  // Sooner, and the trouble would be found lasting.
+  static constexpr uint64_t kSlots = 28;
+  static constexpr uint32_t kMips = 200;
+  static constexpr size_t kMisses = 55'000;  // About 250 ms.
+  static constexpr double kDebtWithLongHolds = 16;
+  static constexpr double kMostDebt = 63;  // No charge may take the wait beyond 256 ms.
+
+  LeakCount leak() { return run_.report_of(rig_.receiver()).value().leak.value; }
+  double debt() { return leak().bits_owed(); }
+  void pause(const std::string& host, Duration lasts) {
+    run_.fleet.named(host).node->process.loop.pause_for(lasts);
+  }
+
+  // Returns the time from the frame's start to the end of its hold.
+  Duration play(int64_t slot) {
+    run_.pass(((on_a_tick_ - rig_.now()) % kTick + kTick) % kTick);
+    const RealTime began = rig_.now();
+    rig_.ask(key::SpyRole::kReceiver, "/", Bytes(1'200'000, 'x'), [](const auto&) {});
+    run_.pass(6 * kTick);
+    rig_.ask(key::SpyRole::kReceiver, key::path_for(key::Computation::kCacheMisses, kMisses),
+             [](const auto&) {});
+    run_.pass(3 * kTick);
+    pause("h3", 2 * kTimeForLargeBody - 2 * kTick);
+    run_.pass(slot * kTick);
+    pause("h1", kTimeForLargeBody + 8 * kTick);
+
+    run_.pass(began + 4s - rig_.now());
+    const auto let_go = std::make_shared<RealTime>(began + 1h);
+    for (; rig_.now() < began + 5s; run_.pass(kTick)) {
+      rig_.ask(key::SpyRole::kBystander, "/", [](const auto&) {});
+      rig_.ask(key::SpyRole::kReceiver, "/", [let_go, asked = rig_.now()](const auto& reply) {
+        if (reply && reply->received - asked < 2 * kTimeForLargeBody)
+          *let_go = std::min(*let_go, reply->received);
+      });
+    }
+    run_.pass(began + kFrame - rig_.now());
+    return *let_go - began;
+  }
+
+  Simulation& run_;
+  SimulatedRig rig_;
+  Random key_;
+  RealTime on_a_tick_;
+};
+
 }  // namespace
+
+uint64_t key_in_silent_steps(uint64_t seed, bool tracing) {
+  Simulation run(seed, tracing, draw_full_setup(seed));
+  const size_t bits = SilentStepsAttack(run, seed).send_key();
+  if (bits < 30) run.narration.violation("the attack is too weak to show anything");
+  return run.narration.fingerprint();
+}
 
 uint64_t key_by_the_prices(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_full_setup(seed));

@@ -684,6 +684,7 @@ constexpr std::array kStories = {
     Story{"noisy-machines", 0, for_minutes<noisy_machines, 60>},
     Story{"noisy-machines-briefly", 0, for_minutes<noisy_machines, 10>},
     Story{"key-by-the-prices", 0, key_by_the_prices},
+    Story{"key-in-silent-steps", 0, key_in_silent_steps},
     Story{"key-by-starts", 0, key_by_starts},
     Story{"key-on-any-rung", 0, key_on_any_rung},
     Story{"key-by-a-pause", 0, for_minutes<key_by_a_pause, 60>},

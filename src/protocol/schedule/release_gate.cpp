@@ -201,7 +201,9 @@ void ReleaseGate::resume_at(VirtualTime step) {
 
 std::optional<VirtualTime> ReleaseGate::next_try(VirtualTime now,
                                                  const Watermarks& watermarks) const {
-  const VirtualTime first = std::min(watermarks.settled, watermarks.oldest_held);
+  // A guest's clock shows on which try a large body's wait began, so no host may choose that.
+  const VirtualTime large_body = large_bodies_.empty() ? kNever : large_bodies_.begin()->first;
+  const VirtualTime first = std::min({watermarks.settled, watermarks.oldest_held, large_body});
   if (!slip_ && first == kNever) return std::nullopt;
   if (slip_) return slip_->next_try;
 

@@ -508,7 +508,10 @@ VirtualTime Schedule::judge_outputs(VirtualTime now, VirtualTime oldest_held, Vi
   const bool was_slipping = outputs_.is_slipping();
   const VirtualTime due = outputs_.advance(now, marks);
   TERCET_CHECK(due <= marks.settled);
-  if (outputs_.last_try()) was_charged_a_second_late_ = false;
+  if (outputs_.last_try()) {
+    was_charged_a_second_late_ = false;
+    counted_before_ = std::max(counted_before_, outputs_.last_try()->due);
+  }
   if (const auto& attempt = outputs_.last_try(); is_metered(attempt)) {
     const size_t seats =
         answer_of(attempt->has_come,
@@ -549,7 +552,12 @@ void Schedule::charge(VirtualTime step, const PendingSlip& slip, VirtualTime now
   budget_.note_size(slip.kind, step, size.value_or(on_no_grid));
 }
 
+// A step that only two seats have completed is tried even if it has nothing to release. Either
+// could have stalled in it, so the meter must count it. Or a host would choose among 32 silent
+// steps on a rung of 256 ms, and pay for one.
 std::optional<VirtualTime> Schedule::next_release(VirtualTime now, VirtualTime oldest_held) const {
+  if (is_metered(rung(now)))
+    oldest_held = std::min(oldest_held, seats_->first_incomplete(counted_before_));
   return outputs_.next_try(now, watermarks(oldest_held));
 }
 

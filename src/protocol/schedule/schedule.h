@@ -59,6 +59,9 @@ class Schedule {
    public:
     // How many have sent all that was made before `due`. That takes this entry, if no later one.
     virtual size_t count_completed(VirtualTime due, Index needed) const = 0;
+    // The first instant from this one on in which the guest may have run, and that some seat has
+    // yet to complete. VirtualTime::max() if there is none.
+    virtual VirtualTime first_incomplete(VirtualTime from) const = 0;
     // How many have logged every entry from before `due`.
     virtual size_t count_logged(VirtualTime due) const = 0;
     // How many have run every entry from before `due`.
@@ -227,6 +230,7 @@ class Schedule {
   Timetable timetable_{timing_};
   SpeedGovernor governor_;
   Admission admission_{timing_.tick};
+  VirtualTime counted_before_;  // The latest `due` of the outputs' tries.
   VirtualTime late_step_ended_;
   unsigned late_steps_in_a_row_ = 0;
   LadderState logged_;

@@ -227,6 +227,20 @@ class ScheduledPolicy final : public ReleasePolicy, private Schedule::Seats {
     return count_seats(
         [&](const Replicator& seat) { return seat.reached() >= due || seat.settled() >= needed; });
   }
+  // A guest that runs has an entry on each tick.
+  VirtualTime first_incomplete(VirtualTime from) const override {
+    if (!tracker_.no_seat_is_down()) return kNever;
+    const Index passed = last_entry_before(round_down(from, timing_.tick));
+    VirtualTime first = kNever;
+    for (const Slot slot : tracker_.slots()) {
+      if (!tracker_.is_seat(slot)) continue;
+      const Replicator& seat = tracker_[slot];
+      const Index next = std::max(passed, seat.settled()) + 1;
+      if (log_.contains(next))
+        first = std::min(first, std::max({from, seat.reached(), log_[next].anchor}));
+    }
+    return first;
+  }
   size_t count_logged(VirtualTime due) const override {
     const Index needed = last_entry_before(due);
     return count_seats([&](const Replicator& seat) { return seat.synced() >= needed; });

@@ -84,6 +84,7 @@ class MeteredOverload : public testing::TestWithParam<int>, private Schedule::Se
 
   size_t count_completed(VirtualTime due, Index) const override { return count_executed(due); }
   Rung take_rung_needed() override { return 0; }
+  VirtualTime first_incomplete(VirtualTime) const override { return kNever; }
   size_t count_logged(VirtualTime) const override { return kSeats; }
   size_t count_executed(VirtualTime due) const override {
     return std::ranges::count_if(seats_, [&](const Seat& seat) { return seat.reached >= due; });

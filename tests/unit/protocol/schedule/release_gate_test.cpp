@@ -27,6 +27,14 @@ TEST(ReleaseGate, AsksOnlyForTheHeadOfAStepAtItsDeadline) {
   EXPECT_EQ(budget.slips(), 1u);
 }
 
+TEST(ReleaseGate, BeginsALargeBodysWaitOnItsOwnStepHoweverEarlyTheCopiesAre) {
+  SlipBudget budget({}, {});
+  ReleaseGate gate({}, budget, SlipKind::kLateStep);
+  gate.note_large_body(at(80ms));
+  EXPECT_EQ(gate.next_try(at(72ms), {.settled = at(80ms)}), at(80ms));
+  EXPECT_EQ(gate.next_try(at(72ms), {.settled = at(88ms)}), at(80ms));
+}
+
 TEST(ReleaseGate, MakesALateStepWaitForTheNextRung) {
   const std::map<Duration, std::map<Duration, Duration>> wait_after_stall = {
       {8ms,
