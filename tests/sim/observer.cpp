@@ -48,9 +48,6 @@ void Observer::note(const trace::Event& event) {
     }
     // A reply is seen only if its client still waits. An output's number tells nobody anything.
     if (output.kind == OutputKind::kReply) return;
-    // This one names an input by such a number, and only its time has any effect.
-    if (output.kind == OutputKind::kLongWork)
-      return seen_.outside.push_back({now, "a notice of long work"});
     seen_.outside.push_back(
         {now, fmt::format("the call or log line {:x}", output.payload_checksum)});
   } else if (const auto* sealed = std::get_if<trace::Sealed>(&event)) {

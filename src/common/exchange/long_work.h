@@ -15,7 +15,6 @@ struct LongWork {
   static constexpr Duration kLongestGap = 64ms;
 
   Duration so_far{};
-  InputId last_input = 0;  // That the guest has taken.
 
   // How long the work will have lasted at its next notice.
   Duration next_notice() const {
@@ -25,7 +24,7 @@ struct LongWork {
   }
   Duration until_next_notice() const { return next_notice() - so_far; }
 
-  TERCET_FIELDS(so_far, last_input)
+  TERCET_FIELDS(so_far)
 };
 
 }  // namespace tercet

@@ -812,7 +812,7 @@ void Engine::take_input(VirtualTime now) {
   auto taken = inbox_.take();
   look_ahead();
   if (!taken) return;
-  plain_.long_work.value.on_input(taken->id);
+  plain_.long_work.value.on_input();
   const auto* token = std::get_if<CheckedToken>(&taken->input);
   if (format3_ && batch_of(taken->id) != kImportedBatch && !token) format3_->note_new_input(now);
   // Requests are taken in their order, but a result may overtake those that are set aside.

@@ -13,10 +13,10 @@ namespace tercet::replica {
 
 class LongWorkClock {
  public:
-  void on_input(InputId input) { work_.last_input = input; }
+  void on_input() { has_had_input_ = true; }
   // Before each run. Nothing may be seen of a start, so there is no notice before the first input.
   std::optional<Output> notice(VirtualTime now) {
-    if (work_.last_input == 0 || (notice_at_ && now < *notice_at_)) return std::nullopt;
+    if (!has_had_input_ || (notice_at_ && now < *notice_at_)) return std::nullopt;
     const bool begins = !notice_at_;
     work_.so_far = begins ? 0ns : work_.next_notice();
     notice_at_ = now + work_.until_next_notice();
@@ -31,10 +31,11 @@ class LongWorkClock {
   }
   void on_stopped() { notice_at_.reset(); }
 
-  TERCET_FIELDS(work_, notice_at_)
+  TERCET_FIELDS(work_, has_had_input_, notice_at_)
 
  private:
   LongWork work_;
+  bool has_had_input_ = false;
   std::optional<VirtualTime> notice_at_;
 };
 
