@@ -10,6 +10,6 @@ Found by: CI.
 
 **Mend.** That retention is gone. An origin is still in the clear until every seat has a snapshot.
 
-**Test.** Only that rule, which meets the case by chance.
+**Test.** `test_one_leaves_every_host_as_soon_as_its_last_seat_has_a_snapshot`. That rule meets the case only by chance.
 
 **Cost.** None is known.

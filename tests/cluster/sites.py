@@ -73,6 +73,15 @@ class SiteTest(TillTest):
     def open_new_site(self, *archivers):
         self.launch(*(node for node in self.commands if node[0] != "a"), *archivers)
 
+    def rebuild_site(self):
+        """Starts every node for a rebuild, and returns what that says."""
+        hosts = self.cluster.ids("h")
+        self.launch(*(node for node in self.commands if node not in hosts))
+        rebuild = self.begin("rebuild", f"--hosts={len(hosts)}", "--wait=1s")
+        wait_until("hosts may join", lambda: self.etcd().items("/tercet/state/rebuilding"))
+        self.launch(*hosts)
+        return rebuild.communicate()[0]
+
     def await_catalogs(self, archiver, count):
         """Until it has written so many more."""
         seen = set()

@@ -2,13 +2,25 @@
 import contextlib
 import json
 import shutil
+import time
 import unittest
 
 import host_files
 from harness import ClusterTest, wait_until
+from marks import quiet
+from sites import SiteTest
 
 CARD, FIRST, SECOND = b"card-4242424242424242", b"first-bank-key", b"second-bank-key"
 PAYMENT = json.dumps({"from": 1, "to": 2, "amount": 1, "memo": CARD.decode()})
+
+
+def holders(folder, *texts):
+    found = []
+    for path in folder.rglob("*"):
+        with contextlib.suppress(FileNotFoundError):
+            contents = path.read_bytes() if path.is_file() else b""
+            found += [(path, text) for text in texts if text in contents]
+    return found
 
 
 class DataAtRest(ClusterTest):
@@ -21,12 +33,7 @@ class DataAtRest(ClusterTest):
         return self.cluster.insist("shop", "POST", "/transfer", PAYMENT).json["seq"]
 
     def holders(self, *texts):
-        found = []
-        for path in self.cluster.folder.rglob("*"):
-            with contextlib.suppress(FileNotFoundError):
-                contents = path.read_bytes() if path.is_file() else b""
-                found += [(path, text) for text in texts if text in contents]
-        return found
+        return holders(self.cluster.folder, *texts)
 
     def test_no_file_has_them_in_the_clear_and_a_stop_leaves_no_key(self):
         cluster, folder = self.cluster, self.cluster.data_dir("h1")
@@ -64,6 +71,35 @@ class DataAtRest(ClusterTest):
         (cluster.folder / "etcd").mkdir(mode=0o700)
         cluster.run("rebuild", "--dir", cluster.folder)
         self.assert_a_new_seat_gets_the_environment()
+
+
+class RestoredStates(SiteTest):
+    @quiet
+    def test_one_leaves_every_host_as_soon_as_its_last_seat_has_a_snapshot(self):
+        cluster = self.start(hosts=3, gateways=1, archivers=0)
+        backup, hosts = cluster.folder / "backup", cluster.folder / "hosts"
+        cluster.deploy("till")
+        cluster.insist("till", "POST", "/transfer", PAYMENT)
+        cluster.run("stop", "till", "--yes", "--backup", backup)
+        cluster.run("inject", "g1", "--cut=both", "--peer=h3")
+        restore = self.begin("restore", "till", backup, "--continue")
+        wait_until("all have the state", lambda: len({path.parent for path, _ in holders(hosts, CARD)}) == 3)
+        cluster.admin("h1", "PUT", "/v1/fault", {"cut_out": True, "peers": ["c1"]})
+        cluster.run("inject", "g1", "--clear")
+        self.assertEqual(restore.wait(), 0)
+
+        # A new gateway does not know that h3 has a snapshot, so h1 must keep the state for now.
+        cluster.kill("h3")
+        self.launch("g1")
+        wait_until("it has the guest", lambda: (guest := cluster.guest("till"))["epoch"] > 1 and guest["state"] == "paused")
+        cluster.admin("h1", "PUT", "/v1/fault", {})
+        wait_until("the leader hears h1", lambda: self.is_up("h1"))
+        time.sleep(3)  # Nothing shows when h1 offers to drop the state, which it does each second.
+        self.assertTrue(holders(hosts, CARD))
+        self.launch("h3")
+        cluster.await_whole()
+        wait_until("none has it", lambda: not holders(hosts, CARD), patience=12)
+        self.assertEqual(self.pay(), 2)
 
 
 if __name__ == "__main__":

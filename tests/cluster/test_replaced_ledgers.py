@@ -101,3 +101,14 @@ class LedgersSetAside(ReplacementTest):
         self.await_down(first, second)
         self.cluster.run("forget", first)
         self.assertRefused(self.cluster.run("forget", second, check=False), "the restore of books", "--force")
+
+    def test_a_rebuild_says_how_to_keep_the_original(self):
+        self.begin_replacement(archivers=1)
+        cluster = self.cluster
+        self.end(*self.commands)
+        shutil.rmtree(cluster.folder / "etcd")
+        self.assertIn("this may be the only copy: force its rebuild", self.rebuild_site())
+        cluster.run("rebuild", "--force", self.original, "--hosts=3", "--wait=1s", check=False)
+        wait_until("it has heard of its seal", lambda: cluster.guest("books")["state"] == "halted")
+        cluster.run("restore", "books", "--from-archive", "--replace")
+        self.check_ledger(PAYMENTS)

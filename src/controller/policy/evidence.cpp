@@ -78,7 +78,7 @@ Result<> check_one_history(const Evidence& evidence) {
   if (newest.lineage.is_fresh()) {
     return fail(
         "it was still starting when its hosts last heard from etcd, so its seats may have "
-        "changed without a trace. Deploy it again");
+        "changed without a trace. Deploy or restore it again");
   }
   for (const auto& [host, holding] : evidence.holdings) {
     const ReplicaConfig& other = holding.config;

@@ -8,6 +8,7 @@
 #include "cluster/records/keys.h"
 #include "common/base/hash.h"
 #include "common/base/probe.h"
+#include "common/spec/replica_memory.h"
 #include "controller/policy/gateway_policy.h"
 #include "controller/policy/timings.h"
 #include "controller/recovery/lost_records.h"
@@ -308,20 +309,25 @@ Result<> Rebuilder::check_bears_its_name(const Round& round, const GuestSpec& sp
     const bool is_last = knows_both && last == one;
     return (one.guest > other.guest) + (one.born >= other.born) + is_last >= 2;
   };
+  // Only etcd knew whether a large ledger was set aside for a successor that had yet to start.
+  const std::string_view fate =
+      most_cold_pages_of(spec) == 0
+          ? "it has probably been stopped"
+          : "it was stopped, or `tercet restore --replace` was replacing it. If such a restore had "
+            "not ended, this may be the only copy: force its rebuild, and then repeat the restore";
   for (const LineageMemory::Bearer& rival : round.namesakes.at(spec.name)) {
     if (rival == own) continue;
     if (round.order.forced.contains(rival.guest))
       return fail("you have chosen guest {}, which has its name", rival.guest);
     if (is_later(rival, own))
-      return fail("the later guest {} has its name, so it has probably been stopped", rival.guest);
+      return fail("the later guest {} has its name, so {}", rival.guest, fate);
     if (!is_later(own, rival)) {
       return fail("guest {} has its name too, and nothing shows which had it last", rival.guest);
     }
   }
   if (last && last != own && is_later(*last, own)) {
-    return fail(
-        "the later guest {} has its name, so it has probably been stopped. Start that one's hosts",
-        last->guest);
+    return fail("the later guest {} has its name, so {}. Start that one's hosts", last->guest,
+                fate);
   }
   return {};
 }
