@@ -84,7 +84,7 @@ class RestoredStates(SiteTest):
         cluster.run("inject", "g1", "--cut=both", "--peer=h3")
         restore = self.begin("restore", "till", backup, "--continue")
         wait_until("all have the state", lambda: len({path.parent for path, _ in holders(hosts, CARD)}) == 3)
-        cluster.admin("h1", "PUT", "/v1/fault", {"cut_out": True, "peers": ["c1"]})
+        cluster.run("inject", "h1", "--cut=both", "--peer=c1")
         cluster.run("inject", "g1", "--clear")
         self.assertEqual(restore.wait(), 0)
 
@@ -95,7 +95,7 @@ class RestoredStates(SiteTest):
         cluster.admin("h1", "PUT", "/v1/fault", {})
         wait_until("the leader hears h1", lambda: self.is_up("h1"))
         time.sleep(3)  # Nothing shows when h1 offers to drop the state, which it does each second.
-        self.assertTrue(holders(hosts, CARD))
+        self.assertTrue(holders(hosts / "h1", CARD))
         self.launch("h3")
         cluster.await_whole()
         wait_until("none has it", lambda: not holders(hosts, CARD), patience=12)
