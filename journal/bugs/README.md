@@ -18,6 +18,7 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [A timer's later call holds the time, and is charged twice](a-later-call-held-the-time.md): previews with false clocks mended that, and were undone.
 - [A timer's later call takes the key of a like order](a-later-call-takes-a-like-orders-key.md), which commit 9f02c04a did not.
 - [Bursts that are repeated after a 503 keep a guest's limit](retried-bursts-keep-a-limit.md): all that was refused comes back together.
+- [A late crash halts a stock Go server](late-crash-halts-a-stock-go-server.md): a restart by default would empty a ledger in memory.
 - [Limits that stand](limits-that-stand.md): those that were known before.
 
 ## Mended in part
@@ -385,7 +386,6 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A damaged journal passed for a shorter one](flipped-bit-in-the-archive-charges-twice.md)
 - [A forced recovery dropped inputs that the gateway had (K2, K3)](forced-recovery-drops-inputs-that-a-gateway-has.md)
 - [A forced upgrade loses the calls of the new program's start](forced-rollback-loses-the-starts-calls.md)
-- [Open bugs that checks of the last mends found](found-in-the-last-mends.md)
 - [A restored state lingered on a host, in the clear](restored-state-lingers-in-the-clear.md)
 - [One slow request had hundreds of cheap ones refused](one-report-refuses-cheap-requests.md)
 - [Four replicas lose payments with a zone](four-replicas-lose-payments-with-a-zone.md)
@@ -395,6 +395,8 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A full store went on charging cards that it could not book](full-store-charges-without-end.md)
 - [Nearly full archivers stranded a planned move](fullish-archivers-strand-a-planned-move.md)
 - [Gaps in what an upgrade, or a full guest's restart, sees](gaps-in-what-an-upgrade-sees.md)
+- [The question about work crashed a full Go guest](work-query-crashes-a-full-go-guest.md)
+- [An overlap took the timer that requests awaited](overlap-takes-the-timer-that-requests-await.md)
 - [A gateway showed a certificate that was not yet valid](gateway-shows-a-certificate-out-of-date.md)
 - [Go charges inside a transaction](go-charges-inside-a-transaction.md)
 - [Go flushes a reply inside a transaction](go-flushes-a-reply-inside-a-transaction.md)
@@ -406,6 +408,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [guest-is-unarchived-while-one-archiver-is-lost](guest-is-unarchived-while-one-archiver-is-lost.md)
 - [A hanging merchant failed a bank's answers](hanging-merchant-fails-a-banks-answers.md)
 - [A held call charged a cancelled order](held-call-charges-a-cancelled-order.md)
+- [Fetched receipts overran the store's reserve](fetched-receipts-overrun-the-reserve.md)
 - [Held strangers reach a guarded program](held-strangers-reach-a-guarded-program.md)
 - [History misses files and answers](history-misses-files-and-answers.md)
 - [Hono redirected to the guest's name](hono-redirects-to-no-host.md)
