@@ -64,12 +64,13 @@ class Losses(GoingBack, TillTest):
         self.assertEqual([cluster.nodes[node]["zone"] for node in ("g1", "h1", "h2", "h3")], ["z1", "z1", "z2", "z1"])
         self.assertEqual(self.pay(), 1)
         cluster.kill("h2")
-        reply = request("POST", url + "/transfer", PAYMENT, fresh_key() | {"Prefer": "respond-async"})
+        headers = fresh_key() | {"Prefer": "respond-async"}
+        wait_until("it is saved", lambda: request("POST", url + "/transfer", PAYMENT, headers).status == 202)
         cluster.kill("g1", "h1", "h3")
         self.wipe("hosts/h1", "hosts/h3")
         cluster.up()
         wait_until("it recovers", lambda: cluster.run("recover", "till", "--force", check=False).returncode == 0)
-        demand(self.pay() == 3 or reply.status != 202, "one of two acknowledged payments is lost")
+        demand(self.pay() == 3, "one of two acknowledged payments is lost")
 
     @open_bug
     def test_an_old_etcd_revives_no_token_though_all_that_knew_of_its_withdrawal_lost_their_disks(self):

@@ -2,6 +2,7 @@
 
 import os
 import ssl
+import unittest
 
 from harness import fresh_key, request, tercet, wait_until
 from open_bugs import demand, open_bug
@@ -10,7 +11,8 @@ from sites import SiteTest
 from test_rolling_upgrade import LAST_RELEASE
 
 
-class Upkeep(ShopTest):
+@unittest.skipUnless("TERCET_LAST_RELEASE" in os.environ, "needs real builds: make last-release")
+class Rolls(ShopTest):
     @open_bug
     def test_no_card_pays_twice_if_a_new_gateway_dies_while_all_controllers_are_of_format_3(self):
         cluster = self.start(nodes_build=LAST_RELEASE, hosts=3, gateways=2)
@@ -27,6 +29,8 @@ class Upkeep(ShopTest):
         self.charge(1, key)
         demand(self.bank.arrivals == [1], f"the card was charged {len(self.bank.arrivals)} times")
 
+
+class Rotations(ShopTest):
     @open_bug
     def test_a_client_that_trusts_the_default_certificate_outlasts_a_new_authority(self):
         cluster = self.start(hosts=3, client_tls=True)
