@@ -84,7 +84,8 @@ class RestoredStates(SiteTest):
         cluster.run("inject", "g1", "--cut=both", "--peer=h3")
         restore = self.begin("restore", "till", backup, "--continue")
         wait_until("all have the state", lambda: len({path.parent for path, _ in holders(hosts, CARD)}) == 3)
-        cluster.run("inject", "h1", "--cut=both", "--peer=c1")
+        cluster.run("inject", "c1", "--cut=both", "--peer=h1")
+        self.await_down("h1")
         cluster.run("inject", "g1", "--clear")
         self.assertEqual(restore.wait(), 0)
 
@@ -92,7 +93,7 @@ class RestoredStates(SiteTest):
         cluster.kill("h3")
         self.launch("g1")
         wait_until("it has the guest", lambda: (guest := cluster.guest("till"))["epoch"] > 1 and guest["state"] == "paused")
-        cluster.admin("h1", "PUT", "/v1/fault", {})
+        cluster.run("inject", "c1", "--clear")
         wait_until("the leader hears h1", lambda: self.is_up("h1"))
         time.sleep(3)  # Nothing shows when h1 offers to drop the state, which it does each second.
         self.assertTrue(holders(hosts / "h1", CARD))
