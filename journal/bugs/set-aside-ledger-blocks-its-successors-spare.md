@@ -8,7 +8,7 @@ Found by: a model's outside check of restores.
 
 **Cause.** An earlier mend reserved every pair of the original's hosts, and lent them only to the successor's first placement.
 
-**Mend.** They are lent to each search for one of its seats, with their slots. The disk stays reserved, since the original's pages are still on it.
+**Mend.** They are lent to each search for one of its seats, with their slots. The disk stays reserved, since the original's pages are still on it. So a spare with room for one copy only still leaves the restore waiting for the dead host (`set-aside-ledgers-disk-blocks-the-spare`, open, in `cluster.open_restore`). An untried mend is to undo a restore whose seat has long had no host.
 
 **Test.** `test_a_successor_whose_host_dies_takes_the_originals_fourth`
 

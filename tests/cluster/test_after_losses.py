@@ -58,6 +58,12 @@ class AfterLosses(GoingBack):
         self.run_as("ann", "restore", "till", cluster.folder / "backup", "--continue")
         self.assertEqual(cluster.insist("till", "POST", "/transfer", TRANSFER).json["seq"], 3)
 
+    def test_a_tenants_move_does_not_begin_if_it_may_make_no_deployments(self):
+        self.start(hosts=3, archivers=0).deploy("till", "payments", "--tenant=ann")
+        self.run_as("ann", "status")
+        self.cluster.run("token", "ann", "--keep", "--max-deployments=0")
+        self.assertMoveIsRefused("--max-deployments")
+
     def test_a_tenants_move_needs_force_if_only_the_operator_could_allow_its_origin(self):
         cluster = self.start(hosts=3, archivers=1)
         file = cluster.folder / "backup"

@@ -3,6 +3,7 @@
 import shutil
 
 from harness import fresh_key, request, wait_until
+from ledgers import PAYMENTS
 from open_bugs import demand, open_bug
 from test_replaced_ledgers import ReplacementTest
 
@@ -16,6 +17,17 @@ class Restores(ReplacementTest):
         self.launch("a1")
         wait_until("the restore has failed", lambda: "its restore has failed" in self.log_of("c1").read_text())
         demand(self.cluster.guest("books")["id"] == self.original, "the ledger's pages are lost")
+
+    @open_bug
+    def test_a_host_may_die_amid_a_replacement_though_the_spare_has_no_room_for_two_ledgers(self):
+        self.begin_replacement(archivers=1, hosts=4, small_host="h4")
+        self.end("h1")
+        self.cluster.admin("a1", "PUT", "/v1/fault", {})
+        try:
+            wait_until("the restore is finished or undone", lambda: self.command.poll() is not None, patience=20)
+        except AssertionError as error:
+            demand(False, f"{error}: {self.cluster.guest('books')['reason']}")
+        self.check_ledger(PAYMENTS)
 
     @open_bug
     def test_a_copy_of_a_file_is_not_continued_on_another_cluster(self):

@@ -8,11 +8,14 @@ from sites import SiteTest
 
 
 class ReplacementTest(SiteTest, LargeLedgerTest):
-    def begin_replacement(self, archivers, disk_mib=100000, hosts=3, is_closed=False):
+    def begin_replacement(self, archivers, disk_mib=100000, hosts=3, is_closed=False, small_host=None):
         """Cuts the successor's source from the hosts while they fetch its pages, and returns that archiver."""
         cluster = self.start(hosts=hosts, archivers=archivers)
         self.launch(*cluster.ids("h"), flags=[f"--disk-mib={disk_mib}", "--transfer-mib=1"])
-        self.open_ledger(*LARGE)
+        if small_host:
+            self.launch(small_host, flags=["--disk-mib=20000", "--transfer-mib=1"])
+        self.open_ledger(*LARGE, *(["--on=h1,h2,h3"] if small_host else []))
+        wait_until("it has its fourth replica", lambda: not small_host or self.pages_on(small_host).exists())
         if is_closed:
             cluster.run("caller-token", "books", "--close")
         self.await_archived()

@@ -239,6 +239,7 @@ Outcome<> Deployer::check_tenant_could_restore(const Guest& guest) const {
   GuestSpec spec = guest.record.spec;
   spec.upgrade.reset();
   TERCET_TRY(tenancy_.house_check(spec, nullptr));
+  TERCET_TRY(tenancy_.quotas.check_may_deploy(spec.tenant));
   return tenancy_.quotas.check(spec, &guest);
 }
 

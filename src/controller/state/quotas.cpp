@@ -87,6 +87,12 @@ Outcome<> Quotas::check(const GuestSpec& spec, const Guest* replaced) const {
   return {};
 }
 
+Outcome<> Quotas::check_may_deploy(const Tenant& tenant) const {
+  constexpr auto kLimit = &Quota::max_deployments;
+  if (of(tenant).most(kLimit) > 0) return {};
+  return over_quota(tenant, *std::ranges::find(quota_kinds(), kLimit, &QuotaKind::limit), 1, 0);
+}
+
 bool Quotas::take_deployment(const Tenant& tenant) {
   const auto most = static_cast<uint32_t>(of(tenant).most(&Quota::max_deployments));
   return most > 0 && deployments_.try_emplace(tenant, Duration(1min) / most, most)

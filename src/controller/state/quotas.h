@@ -33,6 +33,8 @@ class Quotas {
   // Only what grows is checked, so a guest may keep what the operator has given it.
   // `replaced` is a guest of that tenant which goes when this one comes.
   Outcome<> check(const GuestSpec& spec, const Guest* replaced = nullptr) const;
+  // Refuses a tenant that may make no deployments at all.
+  Outcome<> check_may_deploy(const Tenant& tenant) const;
   // False if the tenant has made too many of late. A new leader has counted none.
   bool take_deployment(const Tenant& tenant);
 
