@@ -28,7 +28,7 @@ A model that wrote none of these changes read every removed or changed line of `
 | `EndlessJob.HoldsUpNoUpgrade…` | Its job begins at the start, and not by a request. | **The workload changed so that it still passes.** An endless chain that a request began in C now holds an upgrade up to its limit. That is [by design](work-that-an-upgrade-cannot-see.md), and the changelog has it. The new test of that case has a chain of 20, and no endless one. |
 | The open test of a large ledger's only archiver | `cluster.replaced_ledgers` demands the original with every payment, where it demanded that the restore succeed. | Right, since P105 promises that, and stricter about the books. But its hosts get room for two ledgers. The other case is still expected to fail. |
 | The simulated key attacks | Their receiver rests every 6 ms. Seeds and limits are the same. | **The workload changed after `sim.key-through-two-hosts` failed**, and was tuned twice until it got its key. The direction is right: an attack that [the new wait](bugs/few-reports-slow-a-guest-for-an-hour.md) deafens would pass the bound's tests for nothing. But these receivers now avoid that wait, so **none attacks it**. The attack on real processes has no rests, and may be deaf. |
-| The `same-slips` stories | Of a notice of long work, only the time is compared. A small charge within such work now counts as a debt. | **Less strict**, and it followed failing runs. The first hides which input a notice names. `DearQueue` refused requests by that, until it was [undone](bugs/dear-queue-refuses-and-reorders.md). By the second, comparisons can end sooner. That is consistent with the bound, since the charge is counted, but the same slips no longer suffice for the same outputs. |
+| The `same-slips` stories | Of a notice of long work, only the time is compared. A small charge within such work now counts as a debt. | **Less strict**, and it followed failing runs. The first has been **restored**, since a notice [no longer names an input](bugs/dear-queue-refuses-and-reorders.md). By the second, comparisons can end sooner. That is consistent with the bound, since the charge is counted, but the same slips no longer suffice for the same outputs. |
 
 Also, `promises.roll` started only from format 3. `promises.roll.from-format-4` now starts from 0.2.0.
 
@@ -95,7 +95,7 @@ Also, `promises.roll` started only from format 3. `promises.roll.from-format-4` 
 | `TheOwnerHoldsPassedBytesToTheGuestsAllowance` | The 429 must come between 9 and 11 s. | A fourth model read this one and those below. Stricter: P62 promises that wait. Still nothing may be submitted. |
 | `HasItsFourLinksHoweverManyCallsItsRequestMade` | Its guest has a ticker. | As strict. Without one, the count would no longer apply. |
 | `AClientThatAwaitsA202` | Deleted | It was new, and went with [its mend](bugs/a-202-hid-a-refused-key.md), which was undone. The bug is a known issue in full again. |
-| `test_a_guest_beyond_a_lowered_quota_can_be_replaced_but_not_copied` | Deleted | Right: it was new, contradicted an older test that is unchanged, and went with [its mend](bugs/lowered-quota-strands-a-tenants-move.md). The bug is a known issue, with no expected failure. |
+| `test_a_guest_beyond_a_lowered_quota_can_be_replaced_but_not_copied` | Deleted | Right: it was new, contradicted an older test that is unchanged, and went with [its mend](bugs/lowered-quota-strands-a-tenants-move.md). What is left of the bug is a known issue, with no expected failure. |
 | The open test of `FullDisks` | It is a plain test in `cluster.full_archivers`. | Stricter: a refused stop no longer passes, and it checks the payments. |
 | Three tests of a gateway that stays | They have five hosts, and a second guest that must be served. | Stricter |
 | `ArchiveBatches` | Its guest has the tested format, where it always had format 4. | As strict there. In format 3 it expects K138, which is a known issue. |
@@ -128,6 +128,44 @@ A fifth model read each change to an existing case or helper in these.
 | The gateway's `overload_test.cpp` | `DearGuest.IsGivenOnlyWhatComesBefore…` is deleted. | **Less strict**, but it was new, and went with [its mend](bugs/dear-queue-refuses-and-reorders.md). That burst is still expected to fail. |
 | `test_open_operator.py` | The test of strangers whom an upgrade holds is plain, in `cluster.upgraded_tokens`. | Stricter |
 | `test_replaced_ledgers.py` | It awaits the successor's config on any host, and not on `h1`. | As strict: the cut comes no later, and no check changed. |
+
+## The last changes
+
+A sixth model, which wrote none of them, read each change since fbfef247 to an existing test, or to what one uses.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `test_no_stranger_whom_an_upgrade_holds_reaches_the_program_that_has_a_token` | It is plain, and demands 401 for the held request. | Stricter. The scene is the same. |
+| `AnUpgradeWithAToken.LetsNoOtherCallerInOnceItHasTakenOver` | Its `upgrade()` is split in two. | As strict |
+| `DearGuest.IsGivenOnlyWhatComesBeforeItsFirstRequestHasProvedDear` | Deleted | **Less strict**, and right: it tested only [a bound that is gone](bugs/dear-queue-refuses-and-reorders.md). The expected failure of the same burst is unchanged. |
+| `ReplacedLedgers`, and the open test that shares `begin_replacement` | The cut awaits the successor's config on any host. | As strict. They still have three hosts and an open guest. |
+| `DataAtRest` | `holders` is a function. | As strict |
+| `test_clients_of_a_guest_that_is_held_for_its_stop_are_told_so`, `ops.openapi` | One more assertion each | Stricter |
+| `RollingUpgrade` | The list of old nodes must name the archiver. | Stricter |
+| `ForkedBackups.RefuseOnlyUnknownKeysThatTheOriginalMayHaveTaken` | Before format 5, a key of just after the restore is served. | Stricter |
+| `JoinedRetry` | It has the tested format. | Stricter: format 5 still has its run. |
+| `ArchiveBatches.WaitForTheirPeriodUnlessTheyHave512KiB` | An upper limit of 300 ms | Stricter |
+| `OutgrownReserveOfCallers`, `LastRoom` | `bookkeeper.c` books a GET's body too. | As strict: in the old cases that body is empty. |
+| The tests of `jobber.c` and `teller-go` | New routes | As strict. New work at the start needs a variable that no old case sets. |
+| `MeteredOverload` | Its fake seats never report an incomplete step. | As strict: no check changed. So it does not meet the gate's new tries of silent steps, which `sim.key-in-silent-steps` does. |
+| `sim.key-through-two-hosts` | 256 bits, for 128. It may run for 3,000 s. | Stricter. The simulated hour is the same. |
+| `sim.key-through-one-host` | Its attack would go on beyond 128 bits. | As strict |
+| `sim.same-slips-with-a-straggler`, `sim.same-slips-with-a-seat-down` | All kinds of slip together have the narrow bound. | Stricter. The other three stories are as they were. |
+| Every story that compares two runs | A notice of long work is compared whole. | Stricter |
+
+## The replacements of weakened tests
+
+The sixth model also compared [these](tests-that-0.2.0-weakened.md#replaced-because-the-old-test-was-wrong) with the tests that they replace.
+
+| row | test | verdict |
+| --- | --- | --- |
+| K127 | `sim.key-in-a-rush`, `sim.key-in-a-long-rush`, `sim.key-in-a-rush-of-three` | The old test was wrong: it demanded a leak, which the meter has since slowed. **No one of the three is as strict.** Each gives up one of 256 bits, five minutes and two hosts. Together they still fail an attack that is deaf, slow or short of a whole key. The first two run one seed, as the old one did. |
+| K131 | `ReleaseGate.DoublesItsHoldToTheTickForEachSlipThatSoonFollows` | Stricter about lengths, which it bounds from both sides. It has only the gate, and no real gateway. |
+| K131 | `ReleaseGate.HoldsAChargedSlipForFourSecondsJustIfOver16BitsAreOwed` | Any threshold from 4 to 20 bits passed it. **Tightened**: it also tries 15.5 and 16.5. |
+| K135 | `AScheduledProbe.HasItsMedianMovedByMuchOfTheDelayOfTwoHosts` | The delay, the 200 ms of requests and the least shift are the episode's. But a late median from before the fault would have counted. **Restored**: the count must rise. It reads the gateway's decisions, where the long check reads the guest's clock. |
+| K143 | `Overload.ASlowdownThatIsTooBriefForACutIsSoonOver` | As strict, beside the test of 1,200 ms, which demands the cut. Both have the old checks of what follows. |
+| K143 | `site_destroyed` in `tests/promises` | As strict, but for one named refusal of one guest, in the episodes of a move. |
+| K143 | The failed streams of `guest.js` | Seven cases are left. That Node gives the eighth whole was not run again. |
 
 ## Sentences that might weaken a promise
 

@@ -29,11 +29,11 @@ An outside reading of 7e8ce1c3 listed the fault tests that had been loosened sin
 
 ## Replaced, because the old test was wrong
 
-The model that argues this also wrote the new tests of K127, K131, K135 and K143's slowdown. Nobody else has read those yet.
+The model that argues this also wrote the new tests of K127, K131, K135 and K143's slowdown. Another [read those, and tightened two](tests-changed-for-format-5.md#the-replacements-of-weakened-tests).
 
 | row | the old demand | why it is wrong | in its place |
 | --- | --- | --- | --- |
-| K127 | `key-in-a-rush` gets 256 bits in five minutes. | It is a control, and fails because the meter lets less leak: an hour gives 240. | `sim.key-in-a-long-rush` must get 256 through the same two hosts, which takes 73 minutes. `sim.key-in-a-rush-of-three`, which the meter does not slow, must get them in five. |
+| K127 | `key-in-a-rush` gets 256 bits in five minutes. | It is a control, and fails because the meter lets less leak: an hour gives 240. | `sim.key-in-a-long-rush` must get 256 through the same two hosts, which takes 73 minutes of the 180 that it has. `sim.key-in-a-rush-of-three`, which the meter does not slow, must get them in five. |
 | K131 | A rung is held for 250 ms for each slip owed, up to 8 s. | That was the length of a hold before the meter. The manual of 0.2.0 has other lengths, and `comes-down` and `LetsGoSoonAfterALoneStallWhileTheBudgetLasts` demand those. | `ReleaseGate.DoublesItsHoldToTheTick…` and `HoldsAChargedSlipForFourSeconds…` demand the manual's lengths to the tick, where the old rule had 1.5 s of slack. On real processes the short holds go unchecked, since a status is too old to show them. |
 | K135 | In the short check, two slow hosts move a scheduled probe's median. | If a busy machine makes the probe slip first, its grace rightly covers the delay. | `AScheduledProbe` has the same deadline, delay, rate and least shift, in simulated time. The long check has the old episode. |
 | K136 | A time is the median of three proposals, or of two equal ones. | Four seats make four proposals, and the status does not say which came after the decision. | With three seats the rule is as it was. |

@@ -120,6 +120,7 @@ class AScheduledProbe : public Stage {
 TEST_F(AScheduledProbe, HasItsMedianMovedByMuchOfTheDelayOfTwoHosts) {
   for (int count = 0; count < 100; ++count, world.scheduler.run_for(10ms)) send();
   const VirtualTime slowed = gateway->decisions_of(spec.id).back().anchor;
+  const auto late_before = report().counters.late_medians;
   for (const char* host : {"h0", "h1"}) world.fabric.slow_down(host, {200ms, 0ms});
   for (int count = 0; count < 20; ++count, world.scheduler.run_for(10ms)) send();
   ASSERT_TRUE(is_answered(answers.back(), 5s));
@@ -131,7 +132,7 @@ TEST_F(AScheduledProbe, HasItsMedianMovedByMuchOfTheDelayOfTwoHosts) {
   ASSERT_GT(shifts.size(), 10u);
   std::ranges::sort(shifts);
   EXPECT_GE(shifts[shifts.size() / 2], Duration(200ms) * 25 / 80);
-  EXPECT_GT(report().counters.late_medians, 0u);
+  EXPECT_GT(report().counters.late_medians, late_before);
 }
 
 TEST_P(Promises, HostsThatLogBatchesButDoNotRunThemLeaveTheMedianAlone) {

@@ -115,7 +115,8 @@ TEST(ReleaseGate, DoublesItsHoldToTheTickForEachSlipThatSoonFollows) {
 }
 
 TEST(ReleaseGate, HoldsAChargedSlipForFourSecondsJustIfOver16BitsAreOwed) {
-  for (const auto& [bits, hold] : {std::pair{0, 32ms}, {17, 4096ms}}) {
+  // The slip itself adds 3.5 bits.
+  for (const auto& [bits, hold] : {std::pair{0, 32ms}, {12, 32ms}, {13, 4096ms}, {17, 4096ms}}) {
     SlipBudget budget({}, {});
     LeakMeter meter({});
     meter.owe_at_least(at(time_to_pay_off(bits)));
