@@ -369,6 +369,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A crashed import exhausted the hosts' memory](crashed-import-exhausts-the-hosts.md)
 - [A damaged module doomed later guests](damaged-module-dooms-later-guests.md)
 - [Dead merchants' names failed the bank's calls](dead-merchants-names-fail-the-banks-calls.md)
+- [The bound on the queue behind dear requests refused and reordered cheap ones](dear-queue-refuses-and-reorders.md)
 - [Debugging sections stretched a failover](debug-sections-stretch-a-failover.md)
 - [A deployment before a rebuild took a lost name](deploy-before-a-rebuild-takes-a-lost-name.md)
 - [Drain calls the last copies no replicas](drain-calls-the-last-copies-no-replicas.md)
@@ -381,13 +382,12 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A failed command shut a tenant out](failed-token-command-shuts-a-tenant-out.md)
 - [One timer or webhook blocked all others in a full store](failing-timer-blocks-the-purge.md)
 - [A fast client's repeat charged again after a restore](fast-clients-repeat-charges-after-a-restore.md)
+- [Fetched receipts overran the store's reserve](fetched-receipts-overrun-the-reserve.md)
 - [A few slow requests slowed a guest for an hour](few-reports-slow-a-guest-for-an-hour.md)
 - [A first token refused a passed-on caller](first-token-refuses-a-passed-on-caller.md)
 - [A damaged journal passed for a shorter one](flipped-bit-in-the-archive-charges-twice.md)
 - [A forced recovery dropped inputs that the gateway had (K2, K3)](forced-recovery-drops-inputs-that-a-gateway-has.md)
 - [A forced upgrade loses the calls of the new program's start](forced-rollback-loses-the-starts-calls.md)
-- [A restored state lingered on a host, in the clear](restored-state-lingers-in-the-clear.md)
-- [One slow request had hundreds of cheap ones refused](one-report-refuses-cheap-requests.md)
 - [Four replicas lose payments with a zone](four-replicas-lose-payments-with-a-zone.md)
 - [A result with nothing to book opens the store's reserve](fraud-check-opens-the-stores-reserve.md)
 - [A full store refused the calls that would have emptied it](full-store-cannot-send-what-would-empty-it.md): still open.
@@ -395,8 +395,6 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A full store went on charging cards that it could not book](full-store-charges-without-end.md)
 - [Nearly full archivers stranded a planned move](fullish-archivers-strand-a-planned-move.md)
 - [Gaps in what an upgrade, or a full guest's restart, sees](gaps-in-what-an-upgrade-sees.md)
-- [The question about work crashed a full Go guest](work-query-crashes-a-full-go-guest.md)
-- [An overlap took the timer that requests awaited](overlap-takes-the-timer-that-requests-await.md)
 - [A gateway showed a certificate that was not yet valid](gateway-shows-a-certificate-out-of-date.md)
 - [Go charges inside a transaction](go-charges-inside-a-transaction.md)
 - [Go flushes a reply inside a transaction](go-flushes-a-reply-inside-a-transaction.md)
@@ -408,7 +406,6 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [guest-is-unarchived-while-one-archiver-is-lost](guest-is-unarchived-while-one-archiver-is-lost.md)
 - [A hanging merchant failed a bank's answers](hanging-merchant-fails-a-banks-answers.md)
 - [A held call charged a cancelled order](held-call-charges-a-cancelled-order.md)
-- [Fetched receipts overran the store's reserve](fetched-receipts-overrun-the-reserve.md)
 - [Held strangers reach a guarded program](held-strangers-reach-a-guarded-program.md)
 - [History misses files and answers](history-misses-files-and-answers.md)
 - [Hono redirected to the guest's name](hono-redirects-to-no-host.md)
@@ -420,11 +417,9 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [One trouble of two hosts was charged many times](ladder-strands-a-guest.md)
 - [A large ledger never regained its fourth replica](large-ledger-never-regains-its-fourth-replica.md)
 - [A large result gave clients each other's replies](large-result-gives-clients-each-others-replies.md)
-- [A stopping gateway sent a call as it left](stopping-gateway-sends-a-call-as-it-leaves.md)
-- [A late successor dropped open orders](late-successor-drops-open-orders.md)
-- [A stale report of a clean handover lost a payment](stale-clean-handover-loses-a-payment.md)
 - [The last gateway left calls behind](last-gateway-sends-calls-that-it-abandons.md)
 - [An archiver took its own copy in S3 for another's](late-put-stops-the-s3-copy.md)
+- [A late successor dropped open orders](late-successor-drops-open-orders.md)
 - [leaders-death-amid-replace-leaves-no-guest](leaders-death-amid-replace-leaves-no-guest.md)
 - [A learner asked the frozen host for its module](learner-asks-the-frozen-host-first.md)
 - [A listening server lost a call's result](listening-server-loses-a-calls-result.md)
@@ -465,6 +460,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [Old rust program eats new timers](old-rust-program-eats-new-timers.md)
 - [One burst of uploads blocked all for good](one-burst-of-uploads-blocks-all-for-good.md)
 - [One client could fill a guest's room for keys](one-client-filled-the-room-for-keys.md)
+- [One slow request had hundreds of cheap ones refused](one-report-refuses-cheap-requests.md)
 - [One upload got payments refused](one-upload-gets-payments-refused.md)
 - [Six gaps in the first record of withdrawals](open-namesake-opens-a-restored-ledger.md)
 - [Overdue timers fired in the order of their names](overdue-timers-fire-out-of-order.md)
@@ -472,6 +468,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [An overlap drops work after four calls in all](overlap-drops-all-but-four-captures.md)
 - [An overlap gets round a lock, and runs a job twice](overlap-gets-round-a-lock.md)
 - [An overlap kept an old job running](overlap-keeps-an-old-job-running.md)
+- [An overlap took the timer that requests awaited](overlap-takes-the-timer-that-requests-await.md)
 - [An overlap goes ahead where it is unsafe](overlap-takes-what-the-old-program-needs.md)
 - [Overlap waits for a long report](overlap-waits-for-a-long-report.md)
 - [A restore counted its quorum among other archivers than the gateway had](oversize-set-restores-without-its-charges.md)
@@ -483,17 +480,18 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A planned move failed the requests at a slow bank](planned-move-fails-requests-at-a-slow-bank.md)
 - [A planned move lost approvals](planned-move-loses-approvals.md)
 - [A raised quota made a ledger unmountable](raised-quota-makes-a-ledger-unmountable.md)
+- [A rebuild called a ledger that was set aside "probably stopped"](rebuild-calls-a-set-aside-ledger-stopped.md)
 - [A rebuild freed a held name](rebuild-frees-a-held-name.md)
 - [A stale ledger served, though an archiver knew better](rebuild-takes-two-stale-replicas-for-current.md)
 - [Recipe books two orders as one](recipe-books-two-orders-as-one.md)
 - [A redirect to unescaped UTF-8 was garbled](redirect-garbles-an-accent.md)
 - [Four holes in the refill of stopped guests](refill-overwrites-a-sound-history.md)
 - [A rebuild that refused all guests blocked every restore](refused-rebuild-blocks-every-restore.md)
-- [An archiver's mark in etcd could fall](remounted-archivers-disk-passes-the-mark.md)
 - [refused-restore-halts-a-quarantined-guest](refused-restore-halts-a-quarantined-guest.md)
 - [refused-restore-halts-a-rebuilt-guest](refused-restore-halts-a-rebuilt-guest.md)
 - [A refused stop threw away the last copy](refused-stop-throws-away-the-last-copy.md)
 - [A released fork paid a job's later steps again](released-fork-pays-a-jobs-later-steps-again.md)
+- [An archiver's mark in etcd could fall](remounted-archivers-disk-passes-the-mark.md)
 - [Removed overlap stays and charges twice](removed-overlap-stays-and-charges-twice.md)
 - [A repeated roll left a machine drained](repeated-roll-leaves-a-machine-drained.md)
 - [replace-deletes-a-guest-it-cannot-start](replace-deletes-a-guest-it-cannot-start.md)
@@ -507,6 +505,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A restore took an older guest of the name](restore-takes-an-older-namesake.md)
 - [A restored guest repeated its random keys](restored-guest-repeats-its-random-keys.md)
 - [A restored guest's standby fetched four copies](restored-standby-fetches-four-copies.md)
+- [A restored state lingered on a host, in the clear](restored-state-lingers-in-the-clear.md)
 - [A result stopped a guest's outputs while a replica was down](result-stops-outputs-with-a-replica-down.md)
 - [A result waited for more room than was kept for it](result-waits-for-room-it-does-not-need.md)
 - [A returning controller deposed healthy gateways](returning-controller-deposes-healthy-gateways.md)
@@ -525,6 +524,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [Seats in one zone confirmed inputs](seats-in-one-zone-confirmed-inputs.md)
 - [A second move lost open calls](second-move-loses-open-calls.md)
 - [A site's restore went wrong after several sites](second-new-site-loses-tenants-tokens.md)
+- [A ledger that was set aside kept its successor off the spare host](set-aside-ledger-blocks-its-successors-spare.md)
 - [Setting under a table opens a guest](setting-under-a-table-opens-a-guest.md)
 - [A sibling saw its caller's host name in its URL](sibling-gets-its-callers-url.md)
 - [A sibling's reads evicted clients' replies](siblings-reads-evict-clients-replies.md)
@@ -544,13 +544,16 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A slow partner turned the clock back](slow-partner-turns-the-clock-back.md)
 - [A small guest's backup was refused](small-guests-backup-is-refused.md)
 - [Spare old controller charges twice](spare-old-controller-charges-twice.md)
+- [A stale report of a clean handover lost a payment](stale-clean-handover-loses-a-payment.md)
 - [A starved gateway charged its guests](starved-gateway-charges-its-guests.md)
 - [The status and a roll took a broken etcd for whole](status-hides-a-dead-etcd.md)
 - [A gateway that stayed shut out guests without calls](staying-gateway-shuts-out-guests-without-calls.md)
 - [stop-after-a-rebuild-skips-the-archive](stop-after-a-rebuild-skips-the-archive.md)
 - [A second command spoilt the file of `stop --backup`](stop-backup-misses-payments.md)
+- [A plain stop deleted a restored guest whose hosts had the only copy](stop-deletes-a-continuation-that-no-archiver-has.md)
 - [stop-of-a-quarantined-guest-has-no-fence](stop-of-a-quarantined-guest-has-no-fence.md)
 - [A stopping gateway dropped payments that it had passed on](stopping-gateway-drops-payments-it-passed-on.md)
+- [A stopping gateway sent a call as it left](stopping-gateway-sends-a-call-as-it-leaves.md)
 - [Requests that await a stored timer get 502](stored-timers-batch-gets-502.md)
 - [A flood of 401s had another tenant's passed-on payments refused](strangers-flood-refuses-a-passed-on-guest.md)
 - [A tenant was told to stop its guest](tenant-is-told-to-stop-its-guest.md)
@@ -560,6 +563,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [The note of a restore with no answer was ignored after a lost etcd](unanswered-note-is-ignored-after-a-lost-etcd.md)
 - [An unanswered restore left no note](unanswered-restore-leaves-no-used-note.md)
 - [A ledger that was set aside was forgotten by other commands](undone-replace-shares-three-hosts.md)
+- [An undone restore took back a change of the callers' token](undone-restore-takes-back-a-token.md)
 - [An undone upgrade killed an old program](undone-upgrade-kills-an-old-program.md)
 - [An undone upgrade stranded a fourth replica (K43)](undone-upgrade-strands-a-fourth-replica.md)
 - [Unmarked work is misjudged](unmarked-work-is-misjudged.md)
@@ -585,6 +589,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [Responses that waited for room filled a gateway](waiting-responses-filled-a-gateway.md)
 - [A waking gateway denied a restored guest](waking-gateway-denies-a-restored-guest.md)
 - [A webhook let an upgrade empty a ledger](webhook-lets-an-upgrade-empty-a-ledger.md)
+- [The question about work crashed a full Go guest](work-query-crashes-a-full-go-guest.md)
 - [An archiver's wrong calendar deleted stopped guests](wrong-calendar-empties-an-archiver.md)
 - [A wrong calendar ended a fork's 423](wrong-calendar-ends-a-forks-423.md)
 - [Zones outage puts a quorum in one zone](zones-outage-puts-a-quorum-in-one-zone.md)
