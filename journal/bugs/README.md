@@ -468,7 +468,8 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [An overlap drops work after four calls in all](overlap-drops-all-but-four-captures.md)
 - [An overlap gets round a lock, and runs a job twice](overlap-gets-round-a-lock.md)
 - [An overlap kept an old job running](overlap-keeps-an-old-job-running.md)
-- [An overlap took the timer that requests awaited](overlap-takes-the-timer-that-requests-await.md)
+- [An overlap takes the timer that requests await](overlap-takes-the-timer-that-requests-await.md)
+- [Giving an old program timers lost a refund](giving-an-old-program-timers.md)
 - [An overlap goes ahead where it is unsafe](overlap-takes-what-the-old-program-needs.md)
 - [Overlap waits for a long report](overlap-waits-for-a-long-report.md)
 - [A restore counted its quorum among other archivers than the gateway had](oversize-set-restores-without-its-charges.md)

@@ -41,6 +41,16 @@ class OpenBugs(TellerScene):
         demand(self.upgrade(check=False).returncode != 0, "the upgrade took over, and the order is gone")
 
     @open_bug
+    def test_charged_requests_that_await_a_stored_timer_are_answered_in_an_overlap(self):
+        self.serve("teller-go", "--overlap", "--env=GATHERS=1")
+        payments = [self.pool.submit(self.ask, "/charge-and-gather") for _ in range(5)]
+        wait_until("the bank is asked", lambda: len(self.charges) == 5)
+        self.upgrade()
+        self.bank.answering.set()
+        statuses = [payment.result().status for payment in payments]
+        demand(statuses == [200] * 5, f"the charged requests got {statuses}")
+
+    @open_bug
     def test_a_generator_that_was_seeded_once_draws_anew_after_a_restore(self):
         self.cluster = self.start(hosts=7)
         self.cluster.run("deploy", "shop", BUILD / "languages/teller-go.wasm", "--listen")

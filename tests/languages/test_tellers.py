@@ -245,14 +245,6 @@ class Tellers(TellerScene):
         self.bank.answering.set()
         self.upgrade("--time-limit=60s")
 
-    def test_charged_requests_that_await_a_stored_timer_are_answered_in_an_overlap(self):
-        self.serve("teller-go", "--overlap", "--env=GATHERS=1")
-        payments = [self.pool.submit(self.ask, "/charge-and-gather") for _ in range(5)]
-        wait_until("the bank is asked", lambda: len(self.charges) == 5)
-        self.upgrade()
-        self.bank.answering.set()
-        self.assertEqual([payment.result().status for payment in payments], [200] * 5)
-
     def upgrade_amid_payouts(self, guest, is_begun_by_request):
         self.serve(guest, "--overlap", "--restart-on-crash", *["--env=PAYS_OUT=1"] * (not is_begun_by_request), answered_at_once=5)
         if is_begun_by_request:

@@ -65,8 +65,7 @@ constexpr Rule judges_webhooks_by_heads{Format::kFifth};
 // No poll ends a step of an upgrade, and an upgrade has UpgradeTerms.
 constexpr Rule upgrades_by_stated_steps{Format::kFourth};
 // Format 5's upgrades also await work that follows a reply, and take no file for proof that memory
-// may go. An old program drains with no call open too, and gets new secrets, but only
-// the timers that its requests await.
+// may go. An old program drains with no call open too, and gets new secrets but no timers.
 constexpr Rule upgrades_without_guessing{Format::kFifth};
 // And a guest whose memory stays full is restarted. It goes by the format of its settings.
 constexpr Rule restarts_exhausted_guests{Format::kFifth};

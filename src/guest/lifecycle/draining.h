@@ -3,8 +3,7 @@
 // The problem: at 1,000 payments a second, with an issuer that takes 300 ms, the old program is
 // never without open requests. Keeping new ones out until it has finished makes them all wait for
 // its slowest call. So its memory is copied aside, the new program takes over at once, and the old
-// one is given only its own calls' results, its timeouts and its AwaitedTimers, until it has
-// answered.
+// one is given only its own calls' results and its timeouts, until it has answered.
 //
 // Invariants:
 // - The two share one clock and one set of files, and only one of them runs at a time.
@@ -16,7 +15,6 @@
 #include <algorithm>
 #include <deque>
 
-#include "guest/lifecycle/awaited_timers.h"
 #include "guest/lifecycle/call_chains.h"
 #include "guest/process/process.h"
 
@@ -86,10 +84,9 @@ struct Draining {
   Since<Format::kFifth, uint64_t>
       turn_ends_at;  // Likewise. Zero if the turn began before format 5.
   Since<Format::kFifth, CallChains> chains;
-  Since<Format::kFifth, AwaitedTimers> timers;
 
   TERCET_FIELDS(revision, upgrade, last_request, calls, last_awaited_call, awaits_new_calls,
-                results, wakes_at, ends_at, turn_changed_at, turn_ends_at, chains, timers)
+                results, wakes_at, ends_at, turn_changed_at, turn_ends_at, chains)
 };
 
 }  // namespace tercet::replica

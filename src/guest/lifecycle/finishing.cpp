@@ -85,12 +85,8 @@ std::string Finishing::refusal() const {
   const Duration limit = order.limit_or(Supervisor::kFinishLimit);
   std::string why = has_finished_known_work(*this) ? explain_unmarked_work(limit)
                                                    : explain_late_finish(has_open_requests, limit);
-  if (!order.upgrade.to.calls.value.overlap) return why;
-  if (supervisor.process().marks().is_exclusive)
-    return why +
-           ". It cannot overlap, since it holds a lock across calls, or has a job that may pay";
-  if (supervisor.plain().timers.value.has_replied_to_timer())
-    return why + ". It cannot overlap, since its requests wait for stored timers";
+  if (order.upgrade.to.calls.value.overlap && supervisor.process().marks().is_exclusive)
+    why += ". It cannot overlap, since it holds a lock across calls, or has a job that may pay";
   return why;
 }
 

@@ -197,7 +197,6 @@ void Supervisor::make_suspect(uint64_t request) {
 // begins here already, since a server that is taken back this far never sees the connection.
 void Supervisor::give_request(guest::GuestEvent request) {
   if (!spec_.listen || plain_.suspect == 0) make_suspect(request.id);
-  plain_.timers.value.on_request_or_result();
   savepoint_.note_waking(*process_, &request);
   process_->wake(std::move(request));
 }
@@ -210,7 +209,6 @@ bool Supervisor::can_take_result(uint64_t call, size_t size) const {
 }
 
 void Supervisor::give_result(guest::GuestEvent result) {
-  plain_.timers.value.on_request_or_result();
   savepoint_.note_waking(*process_, &result);
   TakenResults& results = plain_.results.value;
   const bool may_be_undone = (plain_.suspect != 0 || plain_.is_trial) && results.has_room() &&
@@ -222,22 +220,9 @@ void Supervisor::give_result(guest::GuestEvent result) {
 
 // Undoing needs no record of it: the process then watches again, and the timer is still due.
 void Supervisor::give_timer_event() {
-  if (format_rules::upgrades_without_guessing(effects_.format()))
-    plain_.timers.value.on_timer_event(process_->deadline_as_uptime(), process_->uptime());
   const guest::GuestEvent event = guest::GuestEvent::timer();
   savepoint_.note_waking(*process_, &event);
   process_->wake(event);
-}
-
-// An old program that took every timer might never finish.
-bool Supervisor::may_take_timer() const {
-  if (is_old_programs_turn())
-    return draining()->timers.value.is_granted(process_->first_timer_due());
-  if (plain_.runs_successor) return true;
-  if (!has_due_order()) return !draining() || !is_first_timer_old_programs();
-  const AwaitedTimers& awaited = plain_.timers.value;
-  return is_serving() && !plain_.order->is_of_format3() && effects_.open_requests() > 0 &&
-         (awaited.has_replied_to_timer() || awaited.contains(process_->first_timer_due()));
 }
 
 void Supervisor::ask_about_work() {
@@ -255,7 +240,6 @@ void Supervisor::time_out() {
     }
   }
   if (plain_.order && plain_.order->is_of_format3()) plain_.order->pace.on_timeout(*process_);
-  if (!process_->is_nonblocking_poll()) plain_.timers.value.on_timeout();
   savepoint_.note_waking(*process_, nullptr);
   // A guest that lives on its timers must not keep a copy of all that it writes.
   if (plain_.suspect == 0 && !savepoint_.has_journal()) savepoint_.drop();
@@ -351,7 +335,6 @@ void Supervisor::restart() {
   effects_.on_memory_lost();
   plain_.results = {};
   plain_.exhaustion = {};
-  plain_.timers = {};
   plain_.is_unused = {format_rules::upgrades_by_stated_steps(effects_.format())};
   process_->charge(cost::kRestart);
   plain_.stage = Stage::kClearing;
@@ -534,7 +517,6 @@ bool Supervisor::may_overlap() const {
   const UpgradeTerms& terms = plain_.order->terms();
   if (format_rules::upgrades_without_guessing(effects_.format()) &&
       (hides_its_transactions(*process_) || process_->marks().is_exclusive ||
-       plain_.timers.value.has_replied_to_timer() ||
        gives_up_a_partner(spec_, plain_.order->upgrade.to))) {
     return false;
   }
@@ -721,7 +703,6 @@ void Supervisor::commit(VirtualTime at) {
   plain_.runs_successor = false;
   plain_.results = {};
   plain_.exhaustion = {};
-  plain_.timers = {};
   plain_.is_unused = {!plain_.order->is_of_format3()};
   if (plain_.order->upgrade.force) effects_.on_memory_lost();
   end_upgrade(at);
@@ -766,8 +747,7 @@ void Supervisor::begin_draining() {
                              .listen = spec_.listen,
                              .secrets = spec_.secrets},
                 .upgrade = plain_.order->upgrade.to.number,
-                .ends_at = process_->uptime() + Draining::kLimit.count(),
-                .timers = plain_.timers};
+                .ends_at = process_->uptime() + Draining::kLimit.count()};
   if (const Result<> opened = open_draining(savepoint_.state().process); !opened) {
     draining().reset();
     return abort("the old program cannot go on: " + opened.error().message);
@@ -795,24 +775,6 @@ void Supervisor::take_removed_secrets_from_old_program() {
   });
 }
 
-bool Supervisor::old_program_awaits_a_timer() const {
-  return other_process_->context().watches_timers &&
-         effects_.has_request_through(draining()->last_request) &&
-         draining()->timers.value.has_any_from(process_->first_timer_due());
-}
-
-// While each of its requests may be waiting for a call, none needs the timer.
-bool Supervisor::is_first_timer_old_programs() const {
-  const Draining& old = *draining();
-  return other_process_->context().watches_timers && other_process_->phase() == Phase::kWaiting &&
-         old.timers.value.contains(process_->first_timer_due()) &&
-         effects_.has_more_requests_through(old.last_request, old.calls.size());
-}
-
-VirtualTime Supervisor::next_timer_of_old_program() const {
-  return is_first_timer_old_programs() ? process_->first_timer_time() : kNever;
-}
-
 // An answer is dear, so it is asked for only before the program would be ended or a call withheld.
 bool Supervisor::must_ask_old_program() const {
   const Draining& old = *draining();
@@ -834,18 +796,12 @@ void Supervisor::give_turn(VirtualTime at) {
   clear_suspect();
   savepoint_.drop();
   process_->jump_to(at);
-  const bool is_for_timer = next_timer_of_old_program() <= process_->now();
   change_turn(Stage::kDraining);
   Draining& old = *draining();
   if (format_rules::upgrades_without_guessing(effects_.format()))
     old.turn_ends_at = {process_->uptime() + Draining::kLongestTurn.count()};
   if (!old.results.empty()) return;
   old.chains.value.on_timeout();
-  if (is_for_timer) {
-    old.timers.value.grant(process_->first_timer_due());
-    return process_->wake(guest::GuestEvent::timer());
-  }
-  old.timers.value.on_timeout();
   process_->time_out();
 }
 
@@ -875,7 +831,6 @@ void Supervisor::step_draining(VirtualTime time, VirtualTime horizon, uint64_t l
       process_->halt("opened a file beside the new program");
   } else if (!old.results.empty() && is_between_transactions(*process_) && !must_yield) {
     old.chains.value.on_result(old.results.front().id);
-    old.timers.value.on_request_or_result();
     process_->wake(std::move(old.results.front()));
     old.results.pop_front();
   } else if (is_between_transactions(*process_)) {

@@ -41,7 +41,6 @@ class Supervisor {
     virtual bool has_open_call() const = 0;  // Other than a webhook.
     virtual size_t open_requests() const = 0;
     virtual bool has_request_through(uint64_t request) const = 0;  // That is open.
-    virtual bool has_more_requests_through(uint64_t request, size_t count) const = 0;
     virtual void tell_tenant(ByteView text, VirtualTime at) = 0;
     // The guest is as if it had never taken this request.
     virtual void on_contained(uint64_t request) = 0;
@@ -113,11 +112,10 @@ class Supervisor {
     Since<Format::kFourth, std::optional<ReplaySettings>> replay_settings;
     Since<Format::kFourth, std::optional<Draining>> draining;
     Since<Format::kFifth, Exhaustion> exhaustion;
-    Since<Format::kFifth, AwaitedTimers> timers;
 
     TERCET_FIELDS(stage, suspect, order, is_trial, runs_successor, was_ready, slowdown, cleared,
                   pages_charged, revision, outcome, looks, results, is_unused, replay_settings,
-                  draining, exhaustion, timers)
+                  draining, exhaustion)
   };
   struct State {
     Plain plain;    // First, so that it can be read alone.
@@ -206,11 +204,6 @@ class Supervisor {
   void give_result(guest::GuestEvent result);
   void give_owed_result() { give_result(plain_.results.value.take_due()); }
   void give_timer_event();
-  // Whether the first stored timer is for the program whose turn it is.
-  bool may_take_timer() const;
-  AwaitedTimers& awaited_timers() {
-    return is_old_programs_turn() ? draining()->timers.value : plain_.timers.value;
-  }
   void ask_about_work();
   void time_out();
   bool run(VirtualTime horizon, uint64_t limit);  // As the Process's.
@@ -255,14 +248,12 @@ class Supervisor {
   const std::optional<Draining>& draining() const { return plain_.draining.value; }
   std::optional<Draining>& draining() { return plain_.draining.value; }
   bool is_old_programs_turn() const { return plain_.stage == Stage::kDraining; }
-  // These six require that it serves, and that an old program drains.
+  // These four require that it serves, and that an old program drains.
   bool old_program_has_work() const {
     const guest::ProgramMarks& marks = other_process_->marks();
     return marks.has_work ||
            (marks.unmarked_work.may_exist() && draining()->chains.value.unsent().empty());
   }
-  bool old_program_awaits_a_timer() const;
-  VirtualTime next_timer_of_old_program() const;
   bool can_give_turn() const;
   void give_turn(VirtualTime at);
   void end_draining();
@@ -298,7 +289,6 @@ class Supervisor {
   void begin_draining();
   void give_old_program_new_secrets();
   void take_removed_secrets_from_old_program();
-  bool is_first_timer_old_programs() const;
   bool must_ask_old_program() const;
   void change_turn(Stage stage);
   VirtualTime end_of_turn() const;

@@ -27,9 +27,8 @@ class Outside {
   virtual void log(ByteView text) = 0;
   // Whether a server that is busy should poll for input now.
   virtual bool is_input_due() { return false; }
-  // False if an upgrade keeps the first stored timer for the other program.
+  // False for an old program that finishes or drains.
   virtual bool gives_timers() { return true; }
-  virtual void on_timer_set(uint64_t /*due*/) {}
   // If not, the process stops in its call of `random_get`, and asks again when it is next run.
   virtual bool is_ready_to_draw(size_t /*bytes*/) { return true; }
   // The same for a call that would send a large body: see large_body.h.

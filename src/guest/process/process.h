@@ -156,11 +156,10 @@ class Process {
   void forget_call(const GuestEvent& result) { tell_reserve_of(result); }
 
   // When the first timer that it watches for is due, and the first webhook. Or kNever.
-  VirtualTime next_timer() const { return context_.watches_timers ? first_timer_time() : kNever; }
+  VirtualTime next_timer() const {
+    return context_.watches_timers ? when_calendar_shows(first_due().timer) : kNever;
+  }
   VirtualTime next_webhook() const { return when_calendar_shows(first_due().webhook); }
-  // Of the first timer, whether or not it watches: by its calendar, and by the virtual clock.
-  uint64_t first_timer_due() const { return first_due().timer; }
-  VirtualTime first_timer_time() const { return when_calendar_shows(first_due().timer); }
   uint64_t calendar_time() const { return context_.calendar_time(); }
   template <class Change>
   files::Outcome<> change_agenda(const Change& change) {

@@ -97,10 +97,6 @@ files::Outcome<> commit(ProcessContext& context, files::Transaction& transaction
     context.reserve.on_carried_booking();
   if (outcome) context.reserve.on_commit(size);
   if (outcome && is_managed) last_room.on_commit(transaction.pages_taken(), is_booking);
-  for (const files::AgendaWrite& write : transaction.agenda_writes()) {
-    if (outcome && write.queue == AgendaQueue::kTimers && write.value)
-      context.outside.on_timer_set(std::max<int64_t>(files::load_at<int64_t>(*write.value, 0), 0));
-  }
   last_room.set_in_timer(false);
   context.apply_reserve();
   return outcome;

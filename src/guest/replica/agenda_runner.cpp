@@ -9,7 +9,7 @@ namespace tercet::replica {
 using guest::Phase;
 
 VirtualTime AgendaRunner::next_timer() const {
-  return process().phase() == Phase::kWaiting && supervisor_.may_take_timer()
+  return process().phase() == Phase::kWaiting && !supervisor_.has_due_order()
              ? process().next_timer()
              : kNever;
 }

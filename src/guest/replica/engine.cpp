@@ -688,23 +688,16 @@ bool Engine::has_unbooked_call() const {
 }
 
 bool Engine::gives_timers() {
-  if (supervisor_.may_take_timer() || !format_rules::upgrades_without_guessing(format_))
-    return true;
+  const bool is_old =
+      supervisor_.is_old_programs_turn() || (is_closed() && !supervisor_.plain().runs_successor);
+  if (!is_old || !format_rules::upgrades_without_guessing(format_)) return true;
   supervisor_.note_interruption();  // A replay would be given the timer.
   return false;
 }
 
-void Engine::on_timer_set(uint64_t due) {
-  const uint64_t latest = process().calendar_time() + CallSettings::kLongestReplyTimeout.count();
-  if (format_rules::upgrades_without_guessing(format_) && !is_trial() && requests().size() > 0 &&
-      due <= latest)
-    supervisor_.awaited_timers().on_timer_set(due, requests().last_number());
-}
-
 VirtualTime Engine::end_of_draining() const {
   const Draining& old = *supervisor_.draining();
-  const bool can_wake =
-      !old.calls.empty() || old.wakes_at != UINT64_MAX || supervisor_.old_program_awaits_a_timer();
+  const bool can_wake = !old.calls.empty() || old.wakes_at != UINT64_MAX;
   const bool has_work =
       requests().has_any_through(old.last_request) || supervisor_.old_program_has_work();
   if (!old.awaits_results() && !(can_wake && has_work)) return process().now();
@@ -715,9 +708,7 @@ VirtualTime Engine::next_turn_of_old_program() const {
   const Draining& old = *supervisor_.draining();
   if (!supervisor_.can_give_turn()) return kNever;
   if (!old.results.empty()) return process().now();
-  const VirtualTime timer =
-      std::max(supervisor_.next_timer_of_old_program(), plain_.agenda.value.calendar_set_at);
-  return std::min(timer, process().time_of_uptime(old.wakes_at, held_until()));
+  return process().time_of_uptime(old.wakes_at, plain_.held_clock.value.held_until());
 }
 
 void Engine::on_drained(uint64_t last_request) {
@@ -956,8 +947,6 @@ void Engine::take_kept(VirtualTime now) {
 }
 
 bool Engine::reply(uint64_t request, const Response& response) {
-  if (requests().size() > 0 && !is_trial())
-    supervisor_.awaited_timers().on_reply(requests().oldest(), process().uptime());
   if (replier_.withhold(request, response)) {
     if (format3_) format3_->timers().note_output();
     return true;

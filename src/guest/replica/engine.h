@@ -99,16 +99,12 @@ class Engine final : private Supervisor::Effects {
   void log(ByteView text) override;
   bool is_input_due() override;
   bool gives_timers() override;
-  void on_timer_set(uint64_t due) override;
   VirtualTime held_until() const override { return plain_.held_clock.value.held_until(); }
   bool has_unbooked_call() const override;
   bool has_open_call() const override { return program_calls_through(UINT64_MAX) > 0; }
   size_t open_requests() const override { return requests().size(); }
   bool has_request_through(uint64_t last) const override {
     return requests().has_any_through(last);
-  }
-  bool has_more_requests_through(uint64_t last, size_t count) const override {
-    return requests().has_more_through(last, count);
   }
   bool is_ready_to_draw(size_t bytes) override;
   bool is_ready_for_large_body(size_t bytes) override;

@@ -16,12 +16,6 @@ OpenRequests::State OpenRequests::state() const {
   return state;
 }
 
-bool OpenRequests::has_more_through(uint64_t last, size_t count) const {
-  if (count >= size()) return false;
-  if (count == older_.size()) return newest_->number <= last;
-  return std::next(older_.begin(), static_cast<ptrdiff_t>(count))->first <= last;
-}
-
 uint64_t OpenRequests::open(InputId input, const std::optional<Key>& key) {
   if (newest_) insert_older(std::move(*newest_));
   newest_ = Open{++last_number_, input, key};

@@ -43,7 +43,6 @@ class OpenRequests {
   uint64_t last_number() const { return last_number_; }
   uint64_t oldest() const { return older_.empty() ? newest_->number : older_.begin()->first; }
   bool has_any_through(uint64_t last) const { return size() > 0 && oldest() <= last; }
-  bool has_more_through(uint64_t last, size_t count) const;
 
   // Returns the request's number.
   uint64_t open(InputId input, const std::optional<Key>& key);

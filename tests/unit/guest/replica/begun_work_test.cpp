@@ -1,6 +1,4 @@
 // Neither an upgrade nor a voluntary restart cuts off work, and no endless job holds them up.
-#include <gtest/gtest-spi.h>
-
 #include "guest/work/open_calls.h"
 #include "unit/guest/replica/driver.h"
 
@@ -249,71 +247,19 @@ TEST(DrainingProgram, LeavesEveryTimerToTheNewOne) {
   EXPECT_THAT(shop.log(), Not(HasSubstr("fired")));
 }
 
-TEST(AwaitedTimer, GoesToTheOldProgramWhoseChargedRequestsHaveSetIt) {
-  for (const char* successor : {"BARE=1", "LOOKS=1", "DEAF=1"}) {
-    Jobber shop(Jobber::spec({}, true));
-    const std::array requests{shop.send({"/pay", "2"}), shop.send({"/pay", "2"})};
-    shop.run_for(10ms);
-    EXPECT_EQ(shop.upgrade(Jobber::spec({successor}, true)), "");
-    shop.answer_for(300ms);
-    shop.restore();
-    shop.run_for(3s);
-    for (const InputId request : requests)
-      EXPECT_EQ(shop.reply_to(request).value().status, 200) << successor;
-    EXPECT_TRUE(shop.replica().is_settled());
-  }
-}
-
-TEST(AwaitedTimer, FiresWhileItsProgramFinishes) {
-  Jobber shop(Jobber::spec());
-  const InputId request = shop.send({"/gather", "2"});
-  shop.run_for(10ms);
-  EXPECT_EQ(shop.upgrade(Jobber::spec()), "");
-  EXPECT_EQ(shop.reply_to(request).value().status, 200);
-}
-
-// Whether a request of each program is answered, if both set the timer of one name.
-bool answers_both_batches(Jobber& shop) {
-  const InputId first = shop.send({"/pay", "2"});
-  shop.run_for(10ms);
-  shop.order_upgrade(Jobber::spec({}, true), shop.now());
-  shop.answer_for(300ms);
-  const InputId second = shop.send({"/gather", "3"});
-  shop.run_for(10s);
-  EXPECT_THAT(shop.log(), HasSubstr("has taken over"));
-  return std::ranges::all_of(std::array{first, second}, [&](InputId request) {
-    return shop.reply_to(request) && shop.reply_to(request).value().status == 200;
-  });
-}
-
-TEST(AwaitedTimer, KeepsAProgramThatHasRepliedToOneFromOverlapping) {
+TEST(DrainingProgram, TakesNoTimerOfTheNewOneThatIsDueWithItsOwn) {
   Jobber shop(Jobber::spec({}, true));
-  shop.send({"/gather", "1"});
-  shop.run_for(2s);
-  shop.restore();
-  EXPECT_TRUE(answers_both_batches(shop));
-  shop.send({"/gather", "60"});
+  shop.ask({"/nap", "60"});
+  shop.send({"/await", "2 settle"});
   shop.run_for(10ms);
-  EXPECT_THAT(shop.upgrade(Jobber::spec({}, true)), HasSubstr("wait for stored timers"));
-}
-
-TEST(AwaitedTimer, OpenBugAnswersAFirstBatchWhoseTimerTheNewProgramSetsToo) {
-  Jobber shop(Jobber::spec({}, true));
-  const bool answers_both = answers_both_batches(shop);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answers_both), "answers_both");
-}
-
-TEST(AwaitedTimer, IsNotOneThatOnlyFiresBesideAnOpenRequest) {
-  Jobber shop(Jobber::spec({"LOOKS=1"}, true));
-  shop.send({"/hold"});
-  shop.send({"/ask", "1"});
-  shop.ask({"/timer", "0"});
-  shop.answer_for(1s);
-  shop.ask({"/timer", "30"});
-  EXPECT_EQ(shop.upgrade(Jobber::spec({"DEAF=1"}, true)), "");
-  shop.run_for(31s);
+  shop.order_upgrade(Jobber::spec({"NAMES=1"}, true), shop.now());
+  shop.run_for(100ms);
+  ASSERT_THAT(shop.log(), HasSubstr("has taken over"));
+  shop.send({"/timer", "2 refund"});
+  shop.run_for(1s);
   EXPECT_FALSE(shop.replica().is_settled());
-  EXPECT_THAT(shop.log(), AllOf(HasSubstr("fired"), testing::EndsWith("has taken over.]\n")));
+  shop.run_for(2s);
+  EXPECT_THAT(shop.log(), HasSubstr("<2 refund> fired"));
 }
 
 TEST(UnansweredRequests, AreNotGivenUpWhileAStoredTimerWillSoonWakeTheProgram) {

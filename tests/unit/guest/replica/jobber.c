@@ -9,12 +9,12 @@
 //   /doze     sleeps for 10 ms                    /drip N   calls after each of N idle seconds
 //   /lock     is exclusive until a chain ends     /hold     is never answered
 //   /get      makes a call that only reads
-//   /gather N is answered by the timer "batch", which it sets for N seconds from now
-//   /pay N    does the same after a call
+//   /await N  sets a timer as /timer does, and is never answered
 //
 // With RUNTIME it says that it has nothing to save, and with SAVES it asks to stop, as the SDKs do.
 // With GREETS=N it begins a chain as it starts. With TELLS it logs two secrets before "booked".
 // With LOOKS it looks for a timer each millisecond, and with DEAF never.
+// With NAMES it logs each timer's name too.
 #include <time.h>
 
 #include "tercet_timers.h"
@@ -25,9 +25,6 @@ static int64_t nap = TERCET_FOREVER;
 static bool is_charge[1 << 16];
 static uint64_t asker;
 static long drips;
-static uint64_t gathered[64], payer_of[1 << 16];
-static int gathered_count;
-static long batch_seconds;
 
 static int64_t call_bank(const char* headers) {
   return tercet_call(TERCET_TEXT("POST"), TERCET_TEXT("http://bank/"), tercet_string(headers),
@@ -66,33 +63,19 @@ static void go_on(long links) {
   links_left[call] = links;
 }
 
-static void gather(uint64_t request) {
-  gathered[gathered_count++] = request;
-  tercet_set_timer(TERCET_TEXT("batch"), (time(NULL) + batch_seconds) * 1000000000,
-                   TERCET_TEXT(""));
-  if (tercet_commit() != 0) abort();
-}
-
 static void run_timer(void) {
   tercet_timer timer;
   if (!tercet_take_timer(&timer)) return;
-  const bool is_batch = tercet_equals(timer.name, "batch");
-  if (tercet_commit() != 0) return;
-  dprintf(1, "fired\n");
-  while (is_batch && gathered_count > 0)
-    tercet_reply(gathered[--gathered_count], 200, TERCET_TEXT(""), TERCET_TEXT(""));
+  if (getenv("NAMES")) dprintf(1, "<%.*s> ", (int)timer.name.size, timer.name.data);
+  if (tercet_commit() == 0) dprintf(1, "fired\n");
 }
 
 static void serve(const tercet_event* request) {
   const long number = strtol(request->body.data, NULL, 10);
   if (tercet_equals(request->target, "/hold")) return;
-  if (tercet_equals(request->target, "/gather")) {
-    batch_seconds = number;
-    return gather(request->id);
-  }
-  if (tercet_equals(request->target, "/pay")) {
-    batch_seconds = number;
-    payer_of[call_bank("")] = request->id;
+  if (tercet_equals(request->target, "/await")) {
+    tercet_set_timer(request->body, (time(NULL) + number) * 1000000000, request->body);
+    if (tercet_commit() != 0) abort();
     return;
   }
   if (tercet_equals(request->target, "/chain")) go_on(number);
@@ -128,7 +111,6 @@ static void serve(const tercet_event* request) {
 
 static void take_result(int64_t call) {
   if (is_charge[call] && !add_record()) dprintf(1, "no room\n");
-  if (payer_of[call]) gather(payer_of[call]);
   if (links_left[call]) go_on(links_left[call] - 1);
 }
 
