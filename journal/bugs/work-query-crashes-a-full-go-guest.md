@@ -12,6 +12,15 @@ Found by: a model's test of the mends of upgrades, and again after [the first me
 
 **Test.** `test_a_go_guest_with_no_memory_left_can_say_that_it_has_work`, and `…_has_no_work`.
 
-**Cost.** 4 to 8 KiB of heap for each job and connection, up to 1 MiB. Programs must be built again.
+**Cost.** Programs must be built again. The reserve is 4 to 8 KiB of live heap for each job and connection, up to 1 MiB. But it grows by doubling, so 200 connections need over 2 MiB more headroom than before.
+
+A guest of 40 MiB kept some memory, and then took 30, 100 and 200 requests at once. Each row is of one run.
+
+| reserve | result |
+| --- | --- |
+| None, as before | With 13 MiB kept, all got 200. |
+| Doubling, as built | With 11 MiB kept, 8 of the 200 got 500, and the guest was restarted. |
+| Doubling, with the old buffer dropped first | The same. |
+| All 1 MiB at the start | With 12 MiB kept all got 200, but not with 13. Left out, since even the smallest Go guest would pay the whole MiB. |
 
 **What is left.** Stacks that average over 4 KiB of text still need a larger dump. And the work itself can run out of memory, which an expected failure in `test_open_engine.py` shows. Two mends were reasoned, and not built. Ballast that the SDK frees comes too late, since the work may be the first to fail. An overdraft of `--memory-mib` is memory that placement has not counted. Either has a size, which some work exceeds.
