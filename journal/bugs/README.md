@@ -18,6 +18,7 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [A timer's later call holds the time, and is charged twice](a-later-call-held-the-time.md): previews with false clocks mended that, and were undone.
 - [A timer's later call takes the key of a like order](a-later-call-takes-a-like-orders-key.md), which commit 9f02c04a did not.
 - [Bursts that are repeated after a 503 keep a guest's limit](retried-bursts-keep-a-limit.md): all that was refused comes back together.
+- [A late crash halts a stock Go server](late-crash-halts-a-stock-go-server.md): a restart by default would empty a ledger in memory.
 - [Limits that stand](limits-that-stand.md): those that were known before.
 
 ## Mended in part
@@ -385,7 +386,6 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A damaged journal passed for a shorter one](flipped-bit-in-the-archive-charges-twice.md)
 - [A forced recovery dropped inputs that the gateway had (K2, K3)](forced-recovery-drops-inputs-that-a-gateway-has.md)
 - [A forced upgrade loses the calls of the new program's start](forced-rollback-loses-the-starts-calls.md)
-- [Open bugs that checks of the last mends found](found-in-the-last-mends.md)
 - [A restored state lingered on a host, in the clear](restored-state-lingers-in-the-clear.md)
 - [One slow request had hundreds of cheap ones refused](one-report-refuses-cheap-requests.md)
 - [Four replicas lose payments with a zone](four-replicas-lose-payments-with-a-zone.md)
