@@ -157,6 +157,8 @@ Parser::Step Parser::conclude(llhttp_errno_t outcome) {
   if (fault_.status == 0) {
     const char* reason = llhttp_get_error_reason(&state_);
     fault_ = {400, reason ? reason : "Not HTTP"};
+    // llhttp has one code for a version that is malformed, and for one that it does not know.
+    if (reason && ByteView(reason) == "Invalid HTTP version") fault_.status = 505;
   }
   return Step::kError;
 }

@@ -262,6 +262,7 @@ TEST_F(ServerTest, BadRequestsAreToldWhatIsWrongAfterTheGoodOnesAreAnswered) {
       {"GET /" + Bytes(100, 'x'), "414"},
       {"GET / HTTP/1.1\r\nA: " + Bytes(100, 'x'), "431"},
       {"GET / HTTP/2.0\r\n\r\n", "505"},
+      {"GET / HTTP/3.0\r\n\r\n", "505"},
   };
   for (const auto& [words, status] : cases) {
     const Bytes heard = converse(kGet + words);
