@@ -409,6 +409,9 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A hanging merchant failed a bank's answers](hanging-merchant-fails-a-banks-answers.md)
 - [A held call charged a cancelled order](held-call-charges-a-cancelled-order.md)
 - [Fetched receipts overran the store's reserve](fetched-receipts-overrun-the-reserve.md)
+- [A receipt that was fetched beside a look-up was not booked](receipt-beside-a-look-up-is-not-booked.md)
+- [An unknown version of HTTP got 400](an-unknown-http-version-got-400.md)
+- [Queued strangers reach a guarded program](queued-strangers-reach-a-guarded-program.md)
 - [Held strangers reach a guarded program](held-strangers-reach-a-guarded-program.md)
 - [History misses files and answers](history-misses-files-and-answers.md)
 - [Hono redirected to the guest's name](hono-redirects-to-no-host.md)

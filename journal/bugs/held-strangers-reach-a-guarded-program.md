@@ -16,7 +16,7 @@ Found by: a model's check of the mends.
 | Keep them from the moment of the order | A module can take long to load, while the old program should serve. |
 | Have replicas check tokens | A client could have had its 202 by then. |
 
-A request that was accepted before the upgrade began is still delivered, as it is across `tercet caller-token`.
+A request that was accepted before the upgrade began [is still delivered](queued-strangers-reach-a-guarded-program.md), as it is across `tercet caller-token`.
 
 **Test.** `AnUpgradeWithAToken.*`, and `test_no_stranger_whom_an_upgrade_holds_reaches_the_program_that_has_a_token`.
 

@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kPagesForSplits = 8;
 constexpr size_t kMostUnbooked = 1024;
 constexpr uint8_t kMostCarriersInTurn = 4;
+constexpr uint8_t kMostCarriersAtOnce = 4;
 constexpr Duration kLongestSleepBeforeBooking = 10s;
 
 }  // namespace
@@ -42,7 +43,10 @@ bool LastRoom::expects_booking(uint64_t now) const {
   return !is_in_timer_ && !uncommitted_.empty() && now <= uncommitted_.back().until;
 }
 
-bool LastRoom::may_be_carried() const { return in_hand_ && in_hand_->links < kMostCarriersInTurn; }
+bool LastRoom::may_be_carried() const {
+  if (in_hand_) return in_hand_->links < kMostCarriersInTurn;
+  return new_carriers_ > 0 && new_carriers_ < kMostCarriersAtOnce;
+}
 
 bool LastRoom::is_carrier(uint64_t call) const {
   return std::ranges::binary_search(carriers_, call, {}, &Carrier::call);
@@ -71,11 +75,16 @@ void LastRoom::on_result(uint64_t call, size_t size, uint64_t now) {
 
 void LastRoom::on_further_call(uint64_t call, bool only_reads) {
   const std::optional<Carrier> result = std::exchange(in_hand_, {});
-  if (!result) return;
+  if (!result) {
+    if (!only_reads || new_carriers_ == 0) return;
+    ++new_carriers_;
+    return carriers_.push_back({call, 0, carriers_.back().links});
+  }
   take_one_uncommitted(/*is_last=*/true);
   if (!only_reads) return;
   if (result->pages > 0 && !unbooked_.empty()) unbooked_.pop_back();
   carriers_.push_back({call, result->pages, static_cast<uint8_t>(result->links + 1)});
+  new_carriers_ = 1;
 }
 
 // That of the last result, or else the oldest: handlers that sleep wake in their order.

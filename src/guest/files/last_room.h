@@ -40,15 +40,21 @@ class LastRoom {
   void on_further_call(uint64_t call, bool only_reads);
   // The next commit is a stored timer's, and so no booking.
   void set_in_timer(bool is_in_timer) { is_in_timer_ = is_in_timer; }
-  void on_waking() { in_hand_.reset(); }
+  void on_waking() {
+    in_hand_.reset();
+    new_carriers_ = 0;
+  }
   // For a program that will not get their results.
-  void drop_carriers() { carriers_.clear(); }
+  void drop_carriers() {
+    carriers_.clear();
+    new_carriers_ = 0;
+  }
   // Of one that has written something. It may have freed more pages than it took.
   void on_commit(int64_t pages_taken, bool is_booking);
 
   bool operator==(const LastRoom&) const = default;
   TERCET_FIELDS(unbooked_, carriers_, in_hand_, awaits_commit_, is_in_timer_, largest_booking_,
-                uncommitted_)
+                uncommitted_, new_carriers_)
 
  private:
   // A result of a page or more, which no commit has followed. Its handler may be asleep.
@@ -86,6 +92,7 @@ class LastRoom {
   bool awaits_commit_ = false;            // None has followed the last result.
   uint64_t largest_booking_ = 0;          // In pages.
   std::vector<Uncommitted> uncommitted_;  // The oldest first.
+  uint8_t new_carriers_ = 0;  // Made since the last waking. The first has the result's pages.
 };
 
 }  // namespace tercet::files

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <map>
 #include <set>
 
@@ -119,6 +121,26 @@ TEST_F(AnUpgradeWithAToken, TakesOneThatIsSetBeforeEtcdKnowsOfItsEnd) {
   change([](Assignment&) {});
   EXPECT_EQ(status_for(mark_of_token(third)), 200);
   EXPECT_EQ(status_for(mark_of_token(hash)), 401);
+}
+
+class ASlowGuestsUpgradeWithAToken : public AnUpgradeWithAToken {
+ protected:
+  ASlowGuestsUpgradeWithAToken() {
+    spec.mips = 1;
+    spec.env = {"WORK=20000"};
+  }
+};
+
+TEST_F(ASlowGuestsUpgradeWithAToken, OpenBugGivesTheNewProgramNoStrangerWhoWasQueued) {
+  order();
+  for (int stranger = 0; stranger < 60; ++stranger) send();
+  ASSERT_TRUE(comes_to([](const GuestReport& now) { return now.upgrade.number == 1; }));
+  ASSERT_EQ(report().upgrade.failure, "");
+  const Heard& last = answers.back();
+  ASSERT_FALSE(last.verdict);
+  ASSERT_TRUE(is_answered(last, 20s));
+  const bool was_served = last.body.find("now_ns") != std::string::npos;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(was_served), "was_served");
 }
 
 }  // namespace

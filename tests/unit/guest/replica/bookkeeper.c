@@ -3,9 +3,9 @@
 // and /purge deletes up to 1,000. From /hoard on, a timer stores all that it can, and from /spool
 // on it writes all that it can to a file. A bank's answer "taken..." deletes the last record, and
 // "bulky" is booked with 60 kB. With $SLEEP it books only once no event has come for 10 ms.
-// With $LOOKS_UP it first awaits a GET, and books its body too. An answer "check" is not booked,
-// but followed by the charge, and "declined" is not booked at all. From /report on, a stored timer
-// stores all that it can.
+// With $LOOKS_UP it first awaits a GET, and books its body too. With $BESIDE it makes another GET
+// just before that one. An answer "check" is not booked, but followed by the charge, and "declined"
+// is not booked at all. From /report on, a stored timer stores all that it can.
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -67,6 +67,7 @@ static size_t looked_up_for[kMostCalls];  // The size of a receipt, plus one.
 static bool takes_detour(const tercet_event* result) {
   const uint64_t request = asker[result->id % kMostCalls];
   const size_t receipt = looked_up_for[result->id % kMostCalls];
+  if (request == 0 && getenv("BESIDE")) return true;
   if (receipt > 0) {
     answer(request, book(receipt - 1 + result->body.size));
   } else if (tercet_equals(result->body, "declined")) {
@@ -74,6 +75,7 @@ static bool takes_detour(const tercet_event* result) {
   } else if (tercet_equals(result->body, "check")) {
     asker[call_bank(TERCET_TEXT("POST")) % kMostCalls] = request;
   } else if (getenv("LOOKS_UP") && result->body.size > 0) {
+    if (getenv("BESIDE")) call_bank(TERCET_TEXT("GET"));
     const int64_t call = call_bank(TERCET_TEXT("GET")) % kMostCalls;
     asker[call] = request;
     looked_up_for[call] = result->body.size + 1;

@@ -99,7 +99,8 @@ TEST_F(OutgrownReserveOfSleepers, LetsInNoMoreResultsThanCanBeBooked) {
 
 class OutgrownReserveOfCallers : public OutgrownReserve {
  protected:
-  OutgrownReserveOfCallers() : OutgrownReserve({"LOOKS_UP=1"}) {}
+  explicit OutgrownReserveOfCallers(std::vector<std::string> env = {"LOOKS_UP=1"})
+      : OutgrownReserve(std::move(env)) {}
 
   void answer_look_ups(const Response& response = {200}) {
     for (; answered < shop.outputs_of(OutputKind::kCall).size(); shop.run_for(1s))
@@ -124,6 +125,18 @@ TEST_F(OutgrownReserveOfCallers, FetchedReceiptsWaitForALargerQuota) {
   EXPECT_THAT(shop.log(), testing::HasSubstr("results wait for room"));
   shop.restore();
   raise_quota(shop, {"LOOKS_UP=1"});
+  expect_all_booked();
+}
+
+class OutgrownReserveOfGatherers : public OutgrownReserveOfCallers {
+ protected:
+  OutgrownReserveOfGatherers() : OutgrownReserveOfCallers({"LOOKS_UP=1", "BESIDE=1"}) {}
+};
+
+TEST_F(OutgrownReserveOfGatherers, AFetchedReceiptWaitsThoughAnotherGetLeftFirst) {
+  answer_all({200, "", "approved"});
+  answer_look_ups({200, "", receipt});
+  raise_quota(shop, {"LOOKS_UP=1", "BESIDE=1"});
   expect_all_booked();
 }
 
