@@ -406,6 +406,9 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [guest-is-unarchived-while-one-archiver-is-lost](guest-is-unarchived-while-one-archiver-is-lost.md)
 - [A hanging merchant failed a bank's answers](hanging-merchant-fails-a-banks-answers.md)
 - [A held call charged a cancelled order](held-call-charges-a-cancelled-order.md)
+- [A receipt that was fetched beside a look-up was not booked](receipt-beside-a-look-up-is-not-booked.md)
+- [An unknown version of HTTP got 400](an-unknown-http-version-got-400.md)
+- [Queued strangers reach a guarded program](queued-strangers-reach-a-guarded-program.md)
 - [Held strangers reach a guarded program](held-strangers-reach-a-guarded-program.md)
 - [History misses files and answers](history-misses-files-and-answers.md)
 - [Hono redirected to the guest's name](hono-redirects-to-no-host.md)
