@@ -43,7 +43,9 @@ class OpenBugs(TellerScene):
     @open_bug
     def test_charged_requests_that_await_a_stored_timer_are_answered_in_an_overlap(self):
         self.serve("teller-go", "--overlap", "--env=GATHERS=1")
-        payments = [self.pool.submit(self.ask, "/charge-and-gather") for _ in range(5)]
+        self.ask("/booked")
+        url = f"{self.cluster.nodes['g1']['url']}/g/shop/charge-and-gather"
+        payments = [self.pool.submit(request, "POST", url) for _ in range(5)]
         wait_until("the bank is asked", lambda: len(self.charges) == 5)
         self.upgrade()
         self.bank.answering.set()
