@@ -343,6 +343,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A guest's 500 is replayed to every attempt of a webhook](a-webhooks-500-is-replayed.md)
 - [Acquirer approves on a redirect](acquirer-approves-on-a-redirect.md)
 - [An order waited for a dead leader](an-order-waited-for-a-dead-leader.md)
+- [An unknown version of HTTP got 400](an-unknown-http-version-got-400.md)
 - [An answered webhook was sent again](answered-webhook-is-sent-again.md)
 - [archive-restore-regains-a-withdrawn-origin](archive-restore-regains-a-withdrawn-origin.md)
 - [With `--archive all`, saved requests got 504 and no 202](archived-guest-withholds-its-202s.md)
@@ -372,6 +373,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [The bound on the queue behind dear requests refused and reordered cheap ones](dear-queue-refuses-and-reorders.md)
 - [Debugging sections stretched a failover](debug-sections-stretch-a-failover.md)
 - [A deployment before a rebuild took a lost name](deploy-before-a-rebuild-takes-a-lost-name.md)
+- [A download held up charges](download-holds-up-charges.md)
 - [Drain calls the last copies no replicas](drain-calls-the-last-copies-no-replicas.md)
 - [Drain misses a quarantined guests seats](drain-misses-a-quarantined-guests-seats.md)
 - [A drain never ended on a starved machine](drain-never-ends-on-a-starved-machine.md)
@@ -409,6 +411,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [Held strangers reach a guarded program](held-strangers-reach-a-guarded-program.md)
 - [History misses files and answers](history-misses-files-and-answers.md)
 - [Hono redirected to the guest's name](hono-redirects-to-no-host.md)
+- [An inherited upgrade with a token shut callers out](inherited-token-upgrade-shuts-callers-out.md)
 - [Javascript 500 keeps a payment](javascript-500-keeps-a-payment.md)
 - [JavaScript silently differed from Node](javascript-differs-from-node.md)
 - [JavaScript garbled a timer's name](javascript-garbles-a-timers-name.md)
@@ -479,10 +482,12 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [Pauses that are still too long](pauses-that-are-still-too-long.md)
 - [A planned move failed the requests at a slow bank](planned-move-fails-requests-at-a-slow-bank.md)
 - [A planned move lost approvals](planned-move-loses-approvals.md)
+- [Queued strangers reach a guarded program](queued-strangers-reach-a-guarded-program.md)
 - [A raised quota made a ledger unmountable](raised-quota-makes-a-ledger-unmountable.md)
 - [A rebuild called a ledger that was set aside "probably stopped"](rebuild-calls-a-set-aside-ledger-stopped.md)
 - [A rebuild freed a held name](rebuild-frees-a-held-name.md)
 - [A stale ledger served, though an archiver knew better](rebuild-takes-two-stale-replicas-for-current.md)
+- [A receipt that was fetched beside a look-up was not booked](receipt-beside-a-look-up-is-not-booked.md)
 - [Recipe books two orders as one](recipe-books-two-orders-as-one.md)
 - [A redirect to unescaped UTF-8 was garbled](redirect-garbles-an-accent.md)
 - [Four holes in the refill of stopped guests](refill-overwrites-a-sound-history.md)
@@ -559,6 +564,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A tenant was told to stop its guest](tenant-is-told-to-stop-its-guest.md)
 - [One tenant's builds filled every archiver](tenants-churn-fills-the-archivers.md)
 - [Tenants' holds stalled a failover](tenants-holds-stall-a-failover.md)
+- [An upgrade with a token refused what it had held](token-upgrade-refuses-what-it-held.md)
 - [Two old disks pass for current ones (K18)](two-old-disks-pass-for-current.md)
 - [The note of a restore with no answer was ignored after a lost etcd](unanswered-note-is-ignored-after-a-lost-etcd.md)
 - [An unanswered restore left no note](unanswered-restore-leaves-no-used-note.md)

@@ -8,7 +8,7 @@ Found by: a model's check of the mends.
 
 **Cause.** Tokens are checked before sealing, and replicas hold requests after it. A gateway that knew of the takeover also ignored all settings until etcd knew of it too.
 
-**Mend.** The gateway keeps a request unsealed if only one of the two settings accepts it, and judges it once the outcome is released. That begins 250 ms before the upgrade is due, a time that says no more of the hosts than the upgrade's own. A new gateway that inherits the order cannot know whether it was logged, and so begins at once. After a takeover, a gateway follows the token in etcd's copy of the order.
+**Mend.** The gateway keeps a request unsealed if only one of the two settings accepts it, and judges it once the outcome is released. That begins 250 ms before the upgrade is due, a time that says no more of the hosts than the upgrade's own. A new gateway that inherits the order cannot know whether it was logged, and so keeps them [until it does](inherited-token-upgrade-shuts-callers-out.md). After a takeover, a gateway follows the token in etcd's copy of the order.
 
 | another way | why not |
 | --- | --- |
@@ -20,4 +20,4 @@ A request that was accepted before the upgrade began [is still delivered](queued
 
 **Test.** `AnUpgradeWithAToken.*`, and `test_no_stranger_whom_an_upgrade_holds_reaches_the_program_that_has_a_token`.
 
-**Cost.** Such a request gets no 202 before the outcome, and siblings' calls can pass it. If the upgrade outlasts the reply timeout it gets 503, where it got 504. After a change of gateway it also waits while the module loads.
+**Cost.** Such a request gets no 202 before the outcome, and siblings' calls can pass it. If the upgrade outlasts the reply timeout it gets 503, where it got 504.

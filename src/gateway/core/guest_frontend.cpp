@@ -216,9 +216,10 @@ bool GuestFrontend::is_token_in_doubt() const {
   if (!spec_.upgrade) [[likely]]
     return false;
   const Revision& coming = spec_.upgrade->to;
+  const bool may_have_ended_unheard = coming.number == inherited_upgrade_ &&
+                                      sequencer_.time_reached() < sequencer_.inherited_until();
   return coming.caller_token_hash != spec_.caller_token_hash && upgrade_.number < coming.number &&
-         (coming.number == inherited_upgrade_ ||
-          sequencer_.upgrades().is_imminent_or_logged(loop_.now()));
+         (may_have_ended_unheard || sequencer_.upgrades().is_imminent_or_logged(loop_.now()));
 }
 
 bool GuestFrontend::depends_on_upgrade(uint64_t token) const {
@@ -304,7 +305,7 @@ void GuestFrontend::admit(const ClientInput& sent, Await await, Respond respond,
   // What a held guest keeps is a backlog that no wait would end. A request adds nothing to it, as
   // it is dismissed with its batch, and a repeat must get its reply or its 409.
   const bool is_held = halt_reason_ && halt_voted_;
-  if (const auto why = sequencer_.refusal(now);
+  if (const auto why = has_waited ? std::nullopt : sequencer_.refusal(now);
       why && !(is_held && why == protocol::Congestion::kBacklog)) {
     return refuse(Verdict::kUnavailable, tell_client(*why));
   }

@@ -97,7 +97,7 @@ class GuestFrontend final : private protocol::Sequencer::Effects {
   Digest draw_entropy() override;
 
   void set_members(std::vector<Member> members);
-  // `has_waited` in `undecided_`, and so has been counted, and has passed the rate limit.
+  // `has_waited` in `undecided_`, and so has been counted, and has passed the limits on load.
   void admit(const ClientInput& sent, Await await, Respond respond, Arrival arrival,
              bool has_waited);
   // Whether a request that is sealed now might reach a program that has another callers' token.

@@ -65,7 +65,7 @@ void LastRoom::on_result(uint64_t call, size_t size, uint64_t now) {
   in_hand_ = {call, size >= kBlockSize ? size / kBlockSize + 2 : 0};
   if (is_carrier(call)) {
     const auto carrier = std::ranges::lower_bound(carriers_, call, {}, &Carrier::call);
-    in_hand_ = {call, carrier->pages + in_hand_->pages, carrier->links};
+    in_hand_ = *carrier;
     carriers_.erase(carrier);
   }
   std::erase_if(unbooked_, has_lapsed);

@@ -123,6 +123,47 @@ TEST_F(AnUpgradeWithAToken, TakesOneThatIsSetBeforeEtcdKnowsOfItsEnd) {
   EXPECT_EQ(status_for(mark_of_token(hash)), 401);
 }
 
+TEST_F(AnUpgradeWithAToken, ThatCannotBeginKeepsNobodyWaitingAtANewGateway) {
+  order();
+  kill_host(2);
+  ASSERT_TRUE(reaches(GuestState::kPaused));
+  ASSERT_TRUE(is_answered(send("first", Await::kSaved)));
+  start_gateway();
+  world.scheduler.run_for(4s);
+  Heard& heard = answers.emplace_back();
+  gateway->submit(spec.id, {"second", {"GET", "/"}}, Await::kSaved,
+                  [&heard](const Answer& answer) { heard.verdict = answer.verdict; },
+                  {.token = kNoToken});
+  ASSERT_TRUE(is_answered(heard));
+  EXPECT_EQ(heard.verdict, Verdict::kSaved);
+}
+
+// Its open call holds the upgrade up for seconds.
+class ALongUpgradeWithAToken : public AnUpgradeWithAToken {
+ protected:
+  ALongUpgradeWithAToken() {
+    spec.mips = 20;
+    spec.env = {"WORK=20000", "CALL_URL=http://bank/", "CALL_FOR=/"};
+  }
+};
+
+TEST_F(ALongUpgradeWithAToken, RefusesNoneOfThoseWhoWaitedAsABurst) {
+  std::map<uint16_t, int> statuses;
+  for (int request = 0; report().upgrade.number == 0; ++request) {
+    if (request == 1000) {
+      send();
+      order(/*force=*/false);
+    }
+    gateway->submit(spec.id, {"", {"GET", "/work", "Authorization: Bearer new\r\n"}}, Await::kReply,
+                    [&](const Answer& answer) { ++statuses[status_of(answer)]; },
+                    {.token = kNoToken});
+    world.scheduler.run_for(3ms);
+  }
+  world.scheduler.run_for(11s);
+  EXPECT_GT(statuses[200], 2000);
+  EXPECT_EQ(statuses[503], 0);
+}
+
 class ASlowGuestsUpgradeWithAToken : public AnUpgradeWithAToken {
  protected:
   ASlowGuestsUpgradeWithAToken() {

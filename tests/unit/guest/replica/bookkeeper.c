@@ -93,8 +93,9 @@ static size_t sleepers;
 
 int main(void) {
   void (*timer)(void) = getenv("HOARD") ? hoard : NULL;
+  const int64_t idle_wait = getenv("TICKS") ? 1000000000 : TERCET_FOREVER;
   for (tercet_event event;;) {
-    if (!tercet_next(&event, timer ? 1000000 : sleepers ? 10000000 : TERCET_FOREVER)) {
+    if (!tercet_next(&event, timer ? 1000000 : sleepers ? 10000000 : idle_wait)) {
       for (; sleepers > 0; --sleepers)
         answer(asleep[sleepers - 1].request, book(asleep[sleepers - 1].size));
       if (timer) timer();

@@ -178,6 +178,19 @@ TEST(LastRoom, ABurstOfFetchedReceiptsKeepsTheNextFromChargingMoreThanFits) {
   }
 }
 
+TEST(LastRoom, ADownloadThatIsNeverBookedHoldsUpNoCharge) {
+  Driver shop("bookkeeper", spec_with_quota(1, {"LOOKS_UP=1", "BESIDE=1", "TICKS=1"}));
+  shop.ask({"/note"});
+  shop.send({"/pay"});
+  shop.deliver(CallResult{1, {200, "", "approved"}});
+  shop.run_for(100ms);
+  const InputId payment = shop.send({"/pay"});
+  shop.deliver(CallResult{2, {200, "", Bytes(1'040'000, 'd')}});
+  shop.deliver(CallResult{4, {200}});
+  shop.run_for(500ms);
+  EXPECT_TRUE(shop.reply_to(payment));
+}
+
 TEST(LastRoom, IsKeptWhileAHandlerAwaitsAGetBeforeItBooks) {
   Driver shop("bookkeeper", spec_with_quota(2, {"LOOKS_UP=1"}));
   shop.ask({"/note"});
