@@ -48,16 +48,6 @@ static void miss_cache(uint64_t loads) {
   cursor = at;
 }
 
-// The schedule makes time for a long computation, so a receiver that wants to be late breaks it up.
-static uint64_t rest_every;
-static void miss_cache_with_rests(uint64_t loads) {
-  for (; rest_every > 0 && loads > rest_every; loads -= rest_every) {
-    miss_cache(rest_every);
-    nanosleep(&(struct timespec){.tv_nsec = 1000}, NULL);
-  }
-  miss_cache(loads);
-}
-
 // Long straight code in a random order, so that the processor cannot predict the interpreter's
 // jumps. The instruction clock charges less than that costs. A compiler would simplify it.
 __attribute__((noinline)) static uint32_t run_shuffled(uint32_t value) {
@@ -75,6 +65,20 @@ __attribute__((noinline)) static uint32_t run_shuffled(uint32_t value) {
       "local.get %0\n .rept 16000\n step\n .endr\n local.set %0\n"
       : "+r"(value));
   return value;
+}
+
+static void run_slow_code(uint64_t rounds) {
+  while (rounds-- > 0) run_shuffled(rounds);
+}
+
+// The schedule makes time for a long computation, so a receiver that wants to be late breaks it up.
+static uint64_t rest_every;
+static void work_with_rests(void (*work)(uint64_t), uint64_t amount) {
+  for (; rest_every > 0 && amount > rest_every; amount -= rest_every) {
+    work(rest_every);
+    nanosleep(&(struct timespec){.tv_nsec = 1000}, NULL);
+  }
+  work(amount);
 }
 
 static void report(const Errand* errand, uint32_t call_status) {
@@ -149,10 +153,10 @@ static void serve(const tercet_event* event, int64_t now) {
   if (asks_for(event, "/note/", &number)) {
     if (number < note_capacity) notes[number] = calendar_since_first_note();
   } else if (asks_for(event, "/miss/", &number)) {
-    miss_cache_with_rests(number);
+    work_with_rests(miss_cache, number);
     errand.padding = padding;
   } else if (asks_for(event, "/slow/", &number)) {
-    while (number-- > 0) run_shuffled(number);
+    work_with_rests(run_slow_code, number);
   } else if (asks_for(event, "/notes/", &number)) {
     report_notes(event->id, number);
     return;

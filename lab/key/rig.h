@@ -2,6 +2,7 @@
 // simulator its own, so both run the very same attack.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 #include <string>
@@ -28,6 +29,13 @@ enum class Computation { kSlowCode, kCacheMisses };
 
 inline std::string path_for(Computation work, size_t amount) {
   return fmt::format("/{}/{}", work == Computation::kSlowCode ? "slow" : "miss", amount);
+}
+
+// The setting with which a receiver rests within every 6 ms of its work. Without it the schedule
+// would make time for that work after one slip, and the receiver would hear no more.
+inline std::string rests_for(Computation work, uint32_t mips) {
+  const uint32_t thousands_of_instructions = work == Computation::kSlowCode ? 100 : 1;  // At most.
+  return fmt::format("REST_EVERY={}", std::max(1u, 6 * mips / thousands_of_instructions));
 }
 
 struct SpyDeployment {

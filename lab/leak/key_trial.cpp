@@ -72,6 +72,7 @@ class RealRig final : public key::Rig {
       // It is as large as the other attacks' receivers, so that it fits the same hosts.
       request = settings_.deployment;
       request.release = trial_.variant;
+      request.env.push_back(key::rests_for(key::Computation::kSlowCode, asked.mips));
     } else {
       request.memory_mib = kSmallMemoryMib;
       request.key_limit = kSmallKeyLimit;

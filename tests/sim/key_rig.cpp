@@ -65,9 +65,8 @@ Result<> SimulatedRig::deploy(const key::SpyDeployment& asked) {
   // Less would fit the CacheModel.
   if (std::ranges::count(more_env, "CYCLE_MIB=0") == 0) spec.env.push_back("CYCLE_MIB=2");
   spec.mips = (asked.mips + kSpyScale - 1) / kSpyScale;
-  // A miss counts as about a thousand instructions, so that is every 6 ms.
   if (asked.role == key::SpyRole::kReceiver)
-    spec.env.push_back(fmt::format("REST_EVERY={}", 6 * spec.mips));
+    spec.env.push_back(key::rests_for(key::Computation::kCacheMisses, spec.mips));
   spec.memory_mib = memory_mib_of(asked.role);
   spec.key_limit = 1000;
   spec.asks_for_four_replicas = {Simulation::guests_are_large &&

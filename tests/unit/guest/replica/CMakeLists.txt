@@ -1,5 +1,5 @@
 tercet_unit_test(replica tercet::cluster::api tercet::guest::replica tercet::platform::os
-                 wasm_kit nlohmann_json::nlohmann_json)
+                 tercet::lab::key wasm_kit nlohmann_json::nlohmann_json)
 tercet_guest(puppet puppet.c)
 tercet_guest(bookkeeper bookkeeper.c)
 tercet_guest(cashier cashier.c)

@@ -2,6 +2,7 @@
 
 #include "common/base/codec.h"
 #include "driver.h"
+#include "lab/key/rig.h"
 
 namespace tercet::replica {
 namespace {
@@ -32,6 +33,23 @@ TEST(LongWork, IsReportedAtFixedTimesHoweverTheReplicaIsSlicedOrRestored) {
 
 TEST(LongWork, IsNotReportedToAGatewayThatMayNotKnowOfIt) {
   EXPECT_THAT(notices_of_a_spin(Format::kFourth, 210ms, false), testing::IsEmpty());
+}
+
+TEST(LongWork, IsNotWhatTheKeyAttacksReceiverDoes) {
+  for (const uint32_t mips : {40, 400, 1664}) {
+    for (const bool rests : {false, true}) {
+      GuestSpec spec = usual_spec();
+      spec.format = Format::kFifth;
+      spec.mips = mips;
+      if (rests) spec.env = {key::rests_for(key::Computation::kSlowCode, mips)};
+      Driver driver("spy", spec);
+      driver.run_for(1s);
+      driver.send({key::path_for(key::Computation::kSlowCode, mips / 2)});
+      driver.run_for(1s);
+      EXPECT_THAT(driver.outputs_of(OutputKind::kReply), testing::SizeIs(1));
+      EXPECT_EQ(driver.outputs_of(OutputKind::kLongWork).empty(), rests) << mips << " mips";
+    }
+  }
 }
 
 }  // namespace
