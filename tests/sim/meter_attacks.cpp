@@ -29,7 +29,8 @@ struct SlipClass {
   Rung rungs = 1;
 
   double cost() const {
-    const int position = half_bits_for_position(uint64_t{1} << level);
+    // A lone request makes two close answers, since the rest of its tick is due a step later.
+    const int position = half_bits_for_position(uint64_t{2} << level);
     return std::accumulate(kHalfBitsForRepeats.begin(), kHalfBitsForRepeats.begin() + rungs - 1,
                            position) /
            2.0;
@@ -168,7 +169,9 @@ class PriceAttack {
     const auto levels = static_cast<unsigned>(std::log2(kLongestFrame / (slot + kTick)));
     const SlipCode code = make_slip_code({levels - 1, highest - base}, [&](SlipClass each) {
       // The gate skips the rungs below those of the new debt, so no slip can end on them.
-      const Duration owed = time_to_pay_off(static_cast<int>(std::ceil(debt() + each.cost())));
+      // Entries with no work make close answers too, which can raise the price by a level.
+      const double most = debt() + SlipClass{each.level + 1, each.rungs}.cost();
+      const Duration owed = time_to_pay_off(static_cast<int>(std::ceil(most)));
       return each.cost() <= affordable && rung_for_leak_debt({}, owed, 0ns) <= base + each.rungs;
     });
     const auto& [sent, word] = *std::ranges::find_if(code, [&](const auto& each) {

@@ -1,5 +1,6 @@
 #include "gateway/relay/passed_share.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace tercet::gateway {
@@ -44,6 +45,14 @@ TEST_F(PassedShares, AStallRefusesNothing) {
   EXPECT_EQ(flood_for(200ms), 4000);
   wait = 0ms;
   EXPECT_EQ(flood_for(1s), 20'000);
+}
+
+// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
+// AdmissionControl refuses a guest's own clients once their wait has grown for 150 ms.
+TEST_F(PassedShares, OpenBugAFloodIsCutBeforeOwnClientsAreRefused) {
+  for (wait = 51ms; wait <= 200ms; wait += 1ms) flood_for(1ms);
+  const int admitted = flood_for(50ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(admitted, 1000), "admitted");
 }
 
 }  // namespace
