@@ -28,4 +28,13 @@ A model's test of the mend found that a planned move waited 0.5 s for such notic
 **Cost.** For some minutes after such a charge, a request that computes for over 8 ms takes two or three times as long, and at most 2 s longer. So do those queued behind it. Further charges double that wait.
 
 **Left.** Work that looks for input more often than every 8 ms gives no notice. Hosts that fall over 2 s behind still freeze the guest and halve its clock.
-Three brief attacks, on one seed, each get a digit more than at 7e8ce1c3: `key-through-one-host` 23 bits for 16, `key-under-the-strain` 21 for 14, and `key-behind-a-start` 30 for 25. Their receiver has changed too, and the cause is not traced.
+
+**Three brief attacks** then got a digit more than at 7e8ce1c3, on one seed. None of that came from this wait:
+
+| story | bits | why |
+| --- | --- | --- |
+| `key-through-one-host` | 23 for 16 | Its brief run had grown from three minutes to six. |
+| `key-behind-a-start` | 30 for 25 | The receiver's rests. With those, 7e8ce1c3 gives 30 too. |
+| `key-under-the-strain` | 21 for 14 | Its second digit brought one late step fewer, so it owed 55 bits and not 58. That let the third come within the eight minutes, for a charge of 17. |
+
+An attack on high rungs did find [an older hole](silent-steps-were-not-counted.md), which this wait had widened.

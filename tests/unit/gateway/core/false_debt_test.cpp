@@ -87,6 +87,33 @@ TEST_F(LongRequests, OnSlowHostsLeaveNoWaitHoweverManyCome) {
   EXPECT_LT(bits(), 16);
 }
 
+// Each request computes for 50 steps, of which only nine have a notice to release.
+class SilentSteps : public FalseDebt {
+ protected:
+  SilentSteps() {
+    spec.env = {"WORK=4000000"};
+    spec.mips = 10;
+  }
+};
+
+TEST_F(SilentSteps, CountInTheWaitForLongWorkIfOneHostCouldHaveStalledThem) {
+  if (spec.format < Format::kFifth) GTEST_SKIP() << "needs the notices of format 5";
+  const Duration usual = time_a_call();
+  send();
+  world.scheduler.run_for(200ms);
+  for (const size_t host : {0, 1}) machines[host].process->loop.pause_for(40ms);
+  world.scheduler.run_for(5s);
+
+  const auto close_answers = [&] { return report().leak.value.tries_with_two_copies; };
+  const uint64_t before = close_answers();
+  EXPECT_GT(time_a_call(), usual + 256ms);
+  world.scheduler.run_for(5s);
+  EXPECT_EQ(close_answers(), before);
+  machines[2].process->loop.pause_for(1200ms);
+  time_a_call();
+  EXPECT_GE(close_answers() - before, 48u);
+}
+
 // Each batch needs a later entry for its decision, as it does once the seats' offers have run out.
 class StallingGateway : public FalseDebt {
  protected:
