@@ -18,4 +18,5 @@ A guest with an open call can see that in its clock. The gate now tries that ste
 **Tests.** `sim.key-in-silent-steps`, `SilentSteps.*`, `ReleaseGate.BeginsALargeBodysWaitOnItsOwnStepHoweverEarlyTheCopiesAre`
 
 **Cost.** A tick's work falls due on two steps, and the gateway cannot know whether the guest ran in the second. So beside a late third host, a lone request makes two close answers, and a quiet guest's next charge is up to 1.5 bits higher. Entries with no work count too.
+So `Trials.PredictTheSlipsThatASlowHostThenCauses` owed 37 bits after four hiccups, in format 3, and the meter's wait hid the fifth. It now pays off its debt between them, and still demands all five.
 In eight seeds of `noisy-machines` the mean charge went from 108 bits an hour to 113. Replies over 0.5 s went from 3.0% to 5.5%: one seed rose from 7 to 32%, and two fell.

@@ -17,6 +17,8 @@ class Trials : public Stage {
       world.scheduler.run_for(12ms);
       pace = usual;
       world.scheduler.run_for(5s);  // Longer than the hold after a slip.
+      world.scheduler.run_for(
+          report().leak.value.debt);  // Or the meter's wait could hide the next.
       call();
     }
   }
