@@ -20,3 +20,25 @@ A guest with an open call can see that in its clock. The gate now tries that ste
 **Cost.** A tick's work falls due on two steps, and the gateway cannot know whether the guest ran in the second. So beside a late third host, a lone request makes two close answers, and a quiet guest's next charge is up to 1.5 bits higher. Entries with no work count too.
 So `Trials.PredictTheSlipsThatASlowHostThenCauses` owed 37 bits after four hiccups, in format 3, and the meter's wait hid the fifth. It now pays off its debt between them, and still demands all five.
 In eight seeds of `noisy-machines` the mean charge went from 108 bits an hour to 113. Replies over 0.5 s went from 3.0% to 5.5%: one seed rose from 7 to 32%, and two fell.
+
+**Beside 7e8ce1c3.** Each attack ran at its full length, from seed 910001 on. The slower ones take up to ten minutes a seed, and did not get their twenty.
+
+| story | seeds | mean bits at 7e8ce1c3 | with this mend |
+| --- | --- | --- | --- |
+| `key-in-silent-steps` | 20 | 114 | 53 |
+| `key-by-the-prices`, which was taught the new counts | 20 | 119 | 103 |
+| `key-on-any-rung` | 20 | 86 | 86 |
+| `key-by-a-crash` | 20 | 135 | 124 |
+| `key-by-a-pause` | 20 | 68 | 68 |
+| `key-by-starts` | 20 | 128 | 128 |
+| `key-in-a-rush` | 20 | 162 | 162 |
+| `key-in-a-rush-of-three` | 20 | 259 | 259 |
+| `key-behind-a-start` | 3 | 25 | 20 |
+| `key-within-a-start` | 3 | 25 | 22 |
+| `key-by-a-reset` | 3 | 0 | 0 |
+| `key-behind-a-backlog` | 2 | 55 | 48 |
+| `key-behind-bodies` | 2 | 33 | 33 |
+| `key-far-under-the-strain` | 2 | 38 | 35 |
+| `key-under-the-strain` | 2 | 38 | 32 |
+| `key-through-one-host` | 1 | 44 | 37 |
+| `key-by-overruns` | 1 | 0 | 0 |
