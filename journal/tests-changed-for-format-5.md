@@ -138,14 +138,14 @@ A sixth model, which wrote none of them, read each change since fbfef247 to an e
 | `test_no_stranger_whom_an_upgrade_holds_reaches_the_program_that_has_a_token` | It is plain, and demands 401 for the held request. | Stricter. The scene is the same. |
 | `AnUpgradeWithAToken.LetsNoOtherCallerInOnceItHasTakenOver` | Its `upgrade()` is split in two. | As strict |
 | `DearGuest.IsGivenOnlyWhatComesBeforeItsFirstRequestHasProvedDear` | Deleted | **Less strict**, and right: it tested only [a bound that is gone](bugs/dear-queue-refuses-and-reorders.md). The expected failure of the same burst is unchanged. |
-| `ReplacedLedgers`, and the open test that shares `begin_replacement` | The cut awaits the successor's config on any host. | As strict. They still have three hosts and an open guest. |
+| `ReplacedLedgers`, and the open test that shares `begin_replacement` | The cut awaits the successor's config on any host. It has three more options. | As strict. Their defaults give the old scene. |
 | `DataAtRest` | `holders` is a function. | As strict |
-| `test_clients_of_a_guest_that_is_held_for_its_stop_are_told_so`, `ops.openapi` | One more assertion each | Stricter |
+| `test_clients_of_a_guest_that_is_held_for_its_stop_are_told_so`, `ops.openapi`, `ServerTest.BadRequestsAreToldWhatIsWrongAfterTheGoodOnesAreAnswered` | One more case or assertion each | Stricter |
 | `RollingUpgrade` | The list of old nodes must name the archiver. | Stricter |
 | `ForkedBackups.RefuseOnlyUnknownKeysThatTheOriginalMayHaveTaken` | Before format 5, a key of just after the restore is served. | Stricter |
 | `JoinedRetry` | It has the tested format. | Stricter: format 5 still has its run. |
 | `ArchiveBatches.WaitForTheirPeriodUnlessTheyHave512KiB` | An upper limit of 300 ms | Stricter |
-| `OutgrownReserveOfCallers`, `LastRoom` | `bookkeeper.c` books a GET's body too. | As strict: in the old cases that body is empty. |
+| `OutgrownReserveOfCallers`, `LastRoom` | `bookkeeper.c` books a GET's body too, and can make a second GET. | As strict: the old cases have an empty body, and one GET. |
 | The tests of `jobber.c` and `teller-go` | New routes | As strict. New work at the start needs a variable that no old case sets. |
 | `MeteredOverload` | Its fake seats never report an incomplete step. | As strict: no check changed. So it does not meet the gate's new tries of silent steps, which `sim.key-in-silent-steps` does. |
 | `sim.key-through-two-hosts` | 256 bits, for 128. It may run for 3,000 s. | Stricter. The simulated hour is the same. |

@@ -343,6 +343,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A guest's 500 is replayed to every attempt of a webhook](a-webhooks-500-is-replayed.md)
 - [Acquirer approves on a redirect](acquirer-approves-on-a-redirect.md)
 - [An order waited for a dead leader](an-order-waited-for-a-dead-leader.md)
+- [An unknown version of HTTP got 400](an-unknown-http-version-got-400.md)
 - [An answered webhook was sent again](answered-webhook-is-sent-again.md)
 - [archive-restore-regains-a-withdrawn-origin](archive-restore-regains-a-withdrawn-origin.md)
 - [With `--archive all`, saved requests got 504 and no 202](archived-guest-withholds-its-202s.md)
@@ -388,6 +389,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A damaged journal passed for a shorter one](flipped-bit-in-the-archive-charges-twice.md)
 - [A forced recovery dropped inputs that the gateway had (K2, K3)](forced-recovery-drops-inputs-that-a-gateway-has.md)
 - [A forced upgrade loses the calls of the new program's start](forced-rollback-loses-the-starts-calls.md)
+- [A fork never started after two leaders had failed](fork-never-starts-after-two-leaders-fail.md)
 - [Four replicas lose payments with a zone](four-replicas-lose-payments-with-a-zone.md)
 - [A result with nothing to book opens the store's reserve](fraud-check-opens-the-stores-reserve.md)
 - [A full store refused the calls that would have emptied it](full-store-cannot-send-what-would-empty-it.md): still open.
@@ -406,9 +408,6 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [guest-is-unarchived-while-one-archiver-is-lost](guest-is-unarchived-while-one-archiver-is-lost.md)
 - [A hanging merchant failed a bank's answers](hanging-merchant-fails-a-banks-answers.md)
 - [A held call charged a cancelled order](held-call-charges-a-cancelled-order.md)
-- [A receipt that was fetched beside a look-up was not booked](receipt-beside-a-look-up-is-not-booked.md)
-- [An unknown version of HTTP got 400](an-unknown-http-version-got-400.md)
-- [Queued strangers reach a guarded program](queued-strangers-reach-a-guarded-program.md)
 - [Held strangers reach a guarded program](held-strangers-reach-a-guarded-program.md)
 - [History misses files and answers](history-misses-files-and-answers.md)
 - [Hono redirected to the guest's name](hono-redirects-to-no-host.md)
@@ -482,10 +481,13 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [Pauses that are still too long](pauses-that-are-still-too-long.md)
 - [A planned move failed the requests at a slow bank](planned-move-fails-requests-at-a-slow-bank.md)
 - [A planned move lost approvals](planned-move-loses-approvals.md)
+- [Queued strangers reach a guarded program](queued-strangers-reach-a-guarded-program.md)
 - [A raised quota made a ledger unmountable](raised-quota-makes-a-ledger-unmountable.md)
 - [A rebuild called a ledger that was set aside "probably stopped"](rebuild-calls-a-set-aside-ledger-stopped.md)
 - [A rebuild freed a held name](rebuild-frees-a-held-name.md)
 - [A stale ledger served, though an archiver knew better](rebuild-takes-two-stale-replicas-for-current.md)
+- [A forgotten host that returns empty counts for a ledger that is set aside](rebuilt-host-counts-for-a-set-aside-ledger.md)
+- [A receipt that was fetched beside a look-up was not booked](receipt-beside-a-look-up-is-not-booked.md)
 - [Recipe books two orders as one](recipe-books-two-orders-as-one.md)
 - [A redirect to unescaped UTF-8 was garbled](redirect-garbles-an-accent.md)
 - [Four holes in the refill of stopped guests](refill-overwrites-a-sound-history.md)
@@ -544,7 +546,9 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A slow download blocked a connection's payments](slow-download-blocks-a-connections-payments.md)
 - [A stall of etcd spoilt a final backup](slow-etcd-spoils-a-final-backup.md)
 - [A slow guest shut nginx for all](slow-guest-shuts-nginx-for-all.md)
+- [One slow host holds up a restarted gateway](slow-host-holds-up-a-restarted-gateway.md)
 - [A slow partner turned the clock back](slow-partner-turns-the-clock-back.md)
+- [A slow upgrade gets a busy guest's requests refused](slow-upgrade-refuses-a-busy-guest.md)
 - [A small guest's backup was refused](small-guests-backup-is-refused.md)
 - [Spare old controller charges twice](spare-old-controller-charges-twice.md)
 - [A stale report of a clean handover lost a payment](stale-clean-handover-loses-a-payment.md)
