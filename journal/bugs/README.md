@@ -373,6 +373,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [The bound on the queue behind dear requests refused and reordered cheap ones](dear-queue-refuses-and-reorders.md)
 - [Debugging sections stretched a failover](debug-sections-stretch-a-failover.md)
 - [A deployment before a rebuild took a lost name](deploy-before-a-rebuild-takes-a-lost-name.md)
+- [A download held up charges](download-holds-up-charges.md)
 - [Drain calls the last copies no replicas](drain-calls-the-last-copies-no-replicas.md)
 - [Drain misses a quarantined guests seats](drain-misses-a-quarantined-guests-seats.md)
 - [A drain never ended on a starved machine](drain-never-ends-on-a-starved-machine.md)
@@ -411,6 +412,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [Held strangers reach a guarded program](held-strangers-reach-a-guarded-program.md)
 - [History misses files and answers](history-misses-files-and-answers.md)
 - [Hono redirected to the guest's name](hono-redirects-to-no-host.md)
+- [An inherited upgrade with a token shut callers out](inherited-token-upgrade-shuts-callers-out.md)
 - [Javascript 500 keeps a payment](javascript-500-keeps-a-payment.md)
 - [JavaScript silently differed from Node](javascript-differs-from-node.md)
 - [JavaScript garbled a timer's name](javascript-garbles-a-timers-name.md)
@@ -470,7 +472,8 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [An overlap drops work after four calls in all](overlap-drops-all-but-four-captures.md)
 - [An overlap gets round a lock, and runs a job twice](overlap-gets-round-a-lock.md)
 - [An overlap kept an old job running](overlap-keeps-an-old-job-running.md)
-- [An overlap took the timer that requests awaited](overlap-takes-the-timer-that-requests-await.md)
+- [An overlap takes the timer that requests await](overlap-takes-the-timer-that-requests-await.md)
+- [Giving an old program timers lost a refund](giving-an-old-program-timers.md)
 - [An overlap goes ahead where it is unsafe](overlap-takes-what-the-old-program-needs.md)
 - [Overlap waits for a long report](overlap-waits-for-a-long-report.md)
 - [A restore counted its quorum among other archivers than the gateway had](oversize-set-restores-without-its-charges.md)
@@ -566,6 +569,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A tenant was told to stop its guest](tenant-is-told-to-stop-its-guest.md)
 - [One tenant's builds filled every archiver](tenants-churn-fills-the-archivers.md)
 - [Tenants' holds stalled a failover](tenants-holds-stall-a-failover.md)
+- [An upgrade with a token refused what it had held](token-upgrade-refuses-what-it-held.md)
 - [Two old disks pass for current ones (K18)](two-old-disks-pass-for-current.md)
 - [The note of a restore with no answer was ignored after a lost etcd](unanswered-note-is-ignored-after-a-lost-etcd.md)
 - [An unanswered restore left no note](unanswered-restore-leaves-no-used-note.md)
