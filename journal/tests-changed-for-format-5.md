@@ -27,7 +27,7 @@ A model that wrote none of these changes read every removed or changed line of `
 | K49's open test | Its host ignores both gateways. Its old scene is a plain test. | The fourth model read this one and those below. The plain test is **less strict** than the old demand of service in 8 s: it allows 20 s for the move, and then waits for the reply. It still tells the mend's 3 s from 31, and now checks the ledger. The open one keeps the 8 s. |
 | `EndlessJob.HoldsUpNoUpgrade…` | Its job begins at the start, and not by a request. | **The workload changed so that it still passes.** An endless chain that a request began in C now holds an upgrade up to its limit. That is [by design](work-that-an-upgrade-cannot-see.md), and the changelog has it. The new test of that case has a chain of 20, and no endless one. |
 | The open test of a large ledger's only archiver | `cluster.replaced_ledgers` demands the original with every payment, where it demanded that the restore succeed. | Right, since P105 promises that, and stricter about the books. But its hosts get room for two ledgers. The other case is still expected to fail. |
-| The simulated key attacks | Their receiver rests every 6 ms. Seeds and limits are the same. | **The workload changed after `sim.key-through-two-hosts` failed**, and was tuned twice until it got its key. The direction is right: an attack that [the new wait](bugs/few-reports-slow-a-guest-for-an-hour.md) deafens would pass the bound's tests for nothing. But these receivers now avoid that wait, so **none attacks it**. The attack on real processes has no rests, and may be deaf. |
+| The simulated key attacks | Their receiver rests every 6 ms. Seeds and limits are the same. | **The workload changed after `sim.key-through-two-hosts` failed**, and was tuned twice until it got its key. The direction is right: an attack that [the new wait](bugs/few-reports-slow-a-guest-for-an-hour.md) deafens would pass the bound's tests for nothing. But these receivers now avoid that wait, so **none attacks it**. The attack on real processes [now rests too](bugs/real-key-attack-met-the-wait-for-long-work.md). |
 | The `same-slips` stories | Of a notice of long work, only the time is compared. A small charge within such work now counts as a debt. | **Less strict**, and it followed failing runs. The first has been **restored**, since a notice [no longer names an input](bugs/dear-queue-refuses-and-reorders.md). By the second, comparisons can end sooner. That is consistent with the bound, since the charge is counted, but the same slips no longer suffice for the same outputs. |
 
 Also, `promises.roll` started only from format 3. `promises.roll.from-format-4` now starts from 0.2.0.
@@ -146,12 +146,15 @@ A sixth model, which wrote none of them, read each change since fbfef247 to an e
 | `JoinedRetry` | It has the tested format. | Stricter: format 5 still has its run. |
 | `ArchiveBatches.WaitForTheirPeriodUnlessTheyHave512KiB` | An upper limit of 300 ms | Stricter |
 | `OutgrownReserveOfCallers`, `LastRoom` | `bookkeeper.c` books a GET's body too, and can make a second GET. | As strict: the old cases have an empty body, and one GET. |
-| The tests of `jobber.c` and `teller-go` | New routes | As strict. New work at the start needs a variable that no old case sets. |
+| The tests of `jobber.c` and `teller-go` | New routes | As strict. Any other new behaviour needs a variable that no old case sets. |
 | `MeteredOverload` | Its fake seats never report an incomplete step. | As strict: no check changed. So it does not meet the gate's new tries of silent steps, which `sim.key-in-silent-steps` does. |
 | `sim.key-through-two-hosts` | 256 bits, for 128. It may run for 3,000 s. | Stricter. The simulated hour is the same. |
 | `sim.key-through-one-host` | Its attack would go on beyond 128 bits. | As strict |
 | `sim.same-slips-with-a-straggler`, `sim.same-slips-with-a-seat-down` | All kinds of slip together have the narrow bound. | Stricter. The other three stories are as they were. |
 | Every story that compares two runs | A notice of long work is compared whole. | Stricter |
+| The simulated key attacks | Their rests come from `rests_for()`. | As strict: the count of misses is the same. |
+| `AwaitedTimer`'s five tests | Deleted | Right: they came and went with [a mend that was undone](bugs/giving-an-old-program-timers.md). |
+| `test_charged_requests_that_await_a_stored_timer_are_answered_in_an_overlap` | It is expected to fail, and sends each request once. | The scene and the demand are the same. The bug is a known issue again. |
 
 ## The replacements of weakened tests
 

@@ -399,6 +399,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [Nearly full archivers stranded a planned move](fullish-archivers-strand-a-planned-move.md)
 - [Gaps in what an upgrade, or a full guest's restart, sees](gaps-in-what-an-upgrade-sees.md)
 - [A gateway showed a certificate that was not yet valid](gateway-shows-a-certificate-out-of-date.md)
+- [Giving an old program timers lost a refund](giving-an-old-program-timers.md)
 - [Go charges inside a transaction](go-charges-inside-a-transaction.md)
 - [Go flushes a reply inside a transaction](go-flushes-a-reply-inside-a-transaction.md)
 - [Go garbage fails every request](go-garbage-fails-every-request.md)
@@ -473,9 +474,9 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [An overlap gets round a lock, and runs a job twice](overlap-gets-round-a-lock.md)
 - [An overlap kept an old job running](overlap-keeps-an-old-job-running.md)
 - [An overlap takes the timer that requests await](overlap-takes-the-timer-that-requests-await.md)
-- [Giving an old program timers lost a refund](giving-an-old-program-timers.md)
 - [An overlap goes ahead where it is unsafe](overlap-takes-what-the-old-program-needs.md)
 - [Overlap waits for a long report](overlap-waits-for-a-long-report.md)
+- [On overloaded hosts, admitted requests wait for seconds](overload-makes-all-wait.md)
 - [A restore counted its quorum among other archivers than the gateway had](oversize-set-restores-without-its-charges.md)
 - [A partner's 429 freed a charged key](partners-429-frees-a-charged-key.md)
 - [A passed-on flood got its neighbour refused](passed-on-flood-refuses-its-neighbour.md)
@@ -486,6 +487,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A planned move lost approvals](planned-move-loses-approvals.md)
 - [Queued strangers reach a guarded program](queued-strangers-reach-a-guarded-program.md)
 - [A raised quota made a ledger unmountable](raised-quota-makes-a-ledger-unmountable.md)
+- [The real key attack met the wait for long work](real-key-attack-met-the-wait-for-long-work.md)
 - [A rebuild called a ledger that was set aside "probably stopped"](rebuild-calls-a-set-aside-ledger-stopped.md)
 - [A rebuild freed a held name](rebuild-frees-a-held-name.md)
 - [A stale ledger served, though an archiver knew better](rebuild-takes-two-stale-replicas-for-current.md)
@@ -540,6 +542,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A gateway that stopped dropped approvals and replies](sigterm-drops-approvals-that-nobody-has-asked-for.md)
 - [A stopping gateway dropped results that it had yet to hand over](sigterm-drops-results-not-yet-handed-over.md)
 - [A silent fourth seat stalled a move](silent-fourth-seat-stalls-a-move.md)
+- [The leak meter did not count steps that had nothing to release](silent-steps-were-not-counted.md)
 - [A site's restore dropped a call to a sibling](site-restore-drops-a-call-to-a-sibling.md)
 - [A site's restore failed calls between guests](site-restore-fails-calls-between-guests.md)
 - [`restore --site` left a guest out](site-restore-leaves-a-guest-out.md)

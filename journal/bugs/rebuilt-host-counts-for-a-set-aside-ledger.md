@@ -2,7 +2,7 @@
 
 Script: `rebuilt-host-counts-for-a-set-aside-ledger`
 
-Found by: a model's check of [the guard of such ledgers](undone-replace-shares-three-hosts.md).
+Found by: a model's check of [the guard of such ledgers](undone-replace-shares-three-hosts.md). It is no regression: 0.2.0 kept no original.
 
 **How it showed.** Amid a large ledger's `restore --replace`, one host was forgotten, and came back on an empty disk. `forget` then took a second with no `--force`. Once that was wiped and the only archiver lost, the restore was undone, and the original gave 503.
 

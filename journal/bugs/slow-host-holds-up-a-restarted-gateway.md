@@ -2,7 +2,7 @@
 
 Script: `slow-host-holds-up-a-restarted-gateway`
 
-Found by: a model's check of [the mend of stale handovers](stale-clean-handover-loses-a-payment.md), which brought it.
+Found by: a model's check of [the mend of stale handovers](stale-clean-handover-loses-a-payment.md), which brought it. So it is new since 0.2.0.
 
 **How it showed.** The only gateway was restarted while one host was 100, 300 or 450 ms away. Its first reply took 0.67, 1.55 or 2.2 s, where it had taken under 0.4 s. Nothing more was refused.
 
