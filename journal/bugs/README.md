@@ -390,6 +390,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A damaged journal passed for a shorter one](flipped-bit-in-the-archive-charges-twice.md)
 - [A forced recovery dropped inputs that the gateway had (K2, K3)](forced-recovery-drops-inputs-that-a-gateway-has.md)
 - [A forced upgrade loses the calls of the new program's start](forced-rollback-loses-the-starts-calls.md)
+- [A fork never started after two leaders had failed](fork-never-starts-after-two-leaders-fail.md)
 - [Four replicas lose payments with a zone](four-replicas-lose-payments-with-a-zone.md)
 - [A result with nothing to book opens the store's reserve](fraud-check-opens-the-stores-reserve.md)
 - [A full store refused the calls that would have emptied it](full-store-cannot-send-what-would-empty-it.md): still open.
@@ -398,6 +399,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [Nearly full archivers stranded a planned move](fullish-archivers-strand-a-planned-move.md)
 - [Gaps in what an upgrade, or a full guest's restart, sees](gaps-in-what-an-upgrade-sees.md)
 - [A gateway showed a certificate that was not yet valid](gateway-shows-a-certificate-out-of-date.md)
+- [Giving an old program timers lost a refund](giving-an-old-program-timers.md)
 - [Go charges inside a transaction](go-charges-inside-a-transaction.md)
 - [Go flushes a reply inside a transaction](go-flushes-a-reply-inside-a-transaction.md)
 - [Go garbage fails every request](go-garbage-fails-every-request.md)
@@ -408,9 +410,6 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [guest-is-unarchived-while-one-archiver-is-lost](guest-is-unarchived-while-one-archiver-is-lost.md)
 - [A hanging merchant failed a bank's answers](hanging-merchant-fails-a-banks-answers.md)
 - [A held call charged a cancelled order](held-call-charges-a-cancelled-order.md)
-- [A receipt that was fetched beside a look-up was not booked](receipt-beside-a-look-up-is-not-booked.md)
-- [An unknown version of HTTP got 400](an-unknown-http-version-got-400.md)
-- [Queued strangers reach a guarded program](queued-strangers-reach-a-guarded-program.md)
 - [Held strangers reach a guarded program](held-strangers-reach-a-guarded-program.md)
 - [History misses files and answers](history-misses-files-and-answers.md)
 - [Hono redirected to the guest's name](hono-redirects-to-no-host.md)
@@ -475,9 +474,9 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [An overlap gets round a lock, and runs a job twice](overlap-gets-round-a-lock.md)
 - [An overlap kept an old job running](overlap-keeps-an-old-job-running.md)
 - [An overlap takes the timer that requests await](overlap-takes-the-timer-that-requests-await.md)
-- [Giving an old program timers lost a refund](giving-an-old-program-timers.md)
 - [An overlap goes ahead where it is unsafe](overlap-takes-what-the-old-program-needs.md)
 - [Overlap waits for a long report](overlap-waits-for-a-long-report.md)
+- [On overloaded hosts, admitted requests wait for seconds](overload-makes-all-wait.md)
 - [A restore counted its quorum among other archivers than the gateway had](oversize-set-restores-without-its-charges.md)
 - [A partner's 429 freed a charged key](partners-429-frees-a-charged-key.md)
 - [A passed-on flood got its neighbour refused](passed-on-flood-refuses-its-neighbour.md)
@@ -488,9 +487,11 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A planned move lost approvals](planned-move-loses-approvals.md)
 - [Queued strangers reach a guarded program](queued-strangers-reach-a-guarded-program.md)
 - [A raised quota made a ledger unmountable](raised-quota-makes-a-ledger-unmountable.md)
+- [The real key attack met the wait for long work](real-key-attack-met-the-wait-for-long-work.md)
 - [A rebuild called a ledger that was set aside "probably stopped"](rebuild-calls-a-set-aside-ledger-stopped.md)
 - [A rebuild freed a held name](rebuild-frees-a-held-name.md)
 - [A stale ledger served, though an archiver knew better](rebuild-takes-two-stale-replicas-for-current.md)
+- [A forgotten host that returns empty counts for a ledger that is set aside](rebuilt-host-counts-for-a-set-aside-ledger.md)
 - [A receipt that was fetched beside a look-up was not booked](receipt-beside-a-look-up-is-not-booked.md)
 - [Recipe books two orders as one](recipe-books-two-orders-as-one.md)
 - [A redirect to unescaped UTF-8 was garbled](redirect-garbles-an-accent.md)
@@ -541,6 +542,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A gateway that stopped dropped approvals and replies](sigterm-drops-approvals-that-nobody-has-asked-for.md)
 - [A stopping gateway dropped results that it had yet to hand over](sigterm-drops-results-not-yet-handed-over.md)
 - [A silent fourth seat stalled a move](silent-fourth-seat-stalls-a-move.md)
+- [The leak meter did not count steps that had nothing to release](silent-steps-were-not-counted.md)
 - [A site's restore dropped a call to a sibling](site-restore-drops-a-call-to-a-sibling.md)
 - [A site's restore failed calls between guests](site-restore-fails-calls-between-guests.md)
 - [`restore --site` left a guest out](site-restore-leaves-a-guest-out.md)
@@ -550,7 +552,9 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A slow download blocked a connection's payments](slow-download-blocks-a-connections-payments.md)
 - [A stall of etcd spoilt a final backup](slow-etcd-spoils-a-final-backup.md)
 - [A slow guest shut nginx for all](slow-guest-shuts-nginx-for-all.md)
+- [One slow host holds up a restarted gateway](slow-host-holds-up-a-restarted-gateway.md)
 - [A slow partner turned the clock back](slow-partner-turns-the-clock-back.md)
+- [A slow upgrade gets a busy guest's requests refused](slow-upgrade-refuses-a-busy-guest.md)
 - [A small guest's backup was refused](small-guests-backup-is-refused.md)
 - [Spare old controller charges twice](spare-old-controller-charges-twice.md)
 - [A stale report of a clean handover lost a payment](stale-clean-handover-loses-a-payment.md)
