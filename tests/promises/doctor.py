@@ -185,7 +185,8 @@ def a_crash_leaves_half_a_transaction(record):
 
 @forges("one-order")
 def two_inputs_get_one_seq(record):
-    _rewrite(_payment(record).reply, "seq", lambda seq: 1)
+    first = next(each for each in _plain(record.guests["guarded"]) if each.path == "/transfer")
+    _rewrite(_payment(record).reply, "seq", lambda seq: json.loads(first.reply.body)["seq"])
 
 
 @forges("real-time-order")
