@@ -216,10 +216,9 @@ bool GuestFrontend::is_token_in_doubt() const {
   if (!spec_.upgrade) [[likely]]
     return false;
   const Revision& coming = spec_.upgrade->to;
-  const bool may_have_ended_unheard = coming.number == inherited_upgrade_ &&
-                                      sequencer_.time_reached() < sequencer_.inherited_until();
   return coming.caller_token_hash != spec_.caller_token_hash && upgrade_.number < coming.number &&
-         (may_have_ended_unheard || sequencer_.upgrades().is_imminent_or_logged(loop_.now()));
+         (coming.number == inherited_upgrade_ ||
+          sequencer_.upgrades().is_imminent_or_logged(loop_.now()));
 }
 
 bool GuestFrontend::depends_on_upgrade(uint64_t token) const {
