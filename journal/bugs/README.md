@@ -368,6 +368,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A ledger that was being copied outgrew its supplier's disk](copied-ledger-fills-its-supplier.md)
 - [A crashed import exhausted the hosts' memory](crashed-import-exhausts-the-hosts.md)
 - [A damaged module doomed later guests](damaged-module-dooms-later-guests.md)
+- [A dead host's report keeps a discarded original](dead-host-keeps-a-discarded-original.md): still open.
 - [Dead merchants' names failed the bank's calls](dead-merchants-names-fail-the-banks-calls.md)
 - [The bound on the queue behind dear requests refused and reordered cheap ones](dear-queue-refuses-and-reorders.md)
 - [Debugging sections stretched a failover](debug-sections-stretch-a-failover.md)

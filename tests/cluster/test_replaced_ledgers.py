@@ -4,6 +4,7 @@ import shutil
 
 from harness import wait_until
 from ledgers import LARGE, PAYMENTS, LargeLedgerTest
+from open_bugs import demand, open_bug
 from sites import SiteTest
 
 
@@ -104,6 +105,21 @@ class LedgersSetAside(ReplacementTest):
         self.await_down(first, second)
         self.cluster.run("forget", first)
         self.assertRefused(self.cluster.run("forget", second, check=False), "the restore of books", "--force")
+
+    @open_bug
+    def test_a_host_that_died_amid_the_restore_is_forgotten_once_the_original_is_discarded(self):
+        self.begin_replacement(archivers=1, hosts=4)
+        dead = self.cluster.seats("books")[0]
+        wait_until("it reports the original", lambda: any(key.endswith(f"/kept/{dead}") for key in self.etcd().items("/tercet/")))
+        self.end(dead)
+        self.cluster.admin("a1", "PUT", "/v1/fault", {})
+        self.check_ledger(PAYMENTS)
+        wait_until("the original is discarded", lambda: not any("/set-aside/" in key for key in self.etcd().items("/tercet/")))
+        wait_until("the successor has left it", lambda: dead not in self.cluster.seats("books"))
+        self.await_down(dead)
+        result = self.cluster.run("forget", dead, check=False)
+        demand("may be the last copy" not in result.stderr, result.stderr)
+        self.assertEqual(result.returncode, 0, result.stderr)
 
     def test_a_rebuild_says_how_to_keep_the_original(self):
         self.begin_replacement(archivers=1)
