@@ -418,6 +418,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [One trouble of two hosts was charged many times](ladder-strands-a-guest.md)
 - [A large ledger never regained its fourth replica](large-ledger-never-regains-its-fourth-replica.md)
 - [A large result gave clients each other's replies](large-result-gives-clients-each-others-replies.md)
+- [The last gateway abandoned a call that left during its drain](last-gateway-sends-a-call-in-its-drain.md)
 - [The last gateway left calls behind](last-gateway-sends-calls-that-it-abandons.md)
 - [An archiver took its own copy in S3 for another's](late-put-stops-the-s3-copy.md)
 - [A late successor dropped open orders](late-successor-drops-open-orders.md)
@@ -523,6 +524,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [Rust's timers got every upgrade refused](rust-timers-get-every-upgrade-refused.md)
 - [A restore from S3 brought a stopped guest back](s3-revives-a-stopped-guest-with-an-old-ledger.md)
 - [Seats in one zone confirmed inputs](seats-in-one-zone-confirmed-inputs.md)
+- [The second drain cut off open requests](second-drain-cuts-off-open-requests.md)
 - [A second move lost open calls](second-move-loses-open-calls.md)
 - [A site's restore went wrong after several sites](second-new-site-loses-tenants-tokens.md)
 - [A ledger that was set aside kept its successor off the spare host](set-aside-ledger-blocks-its-successors-spare.md)

@@ -146,6 +146,45 @@ class PlannedSteps(ShopTest):
         wait_until("it has ended", lambda: b"-1" not in cluster.insist("shop", "GET", "/").body)
         self.assertEqual(cluster.insist("shop", "GET", "/").body, b"200 200")
 
+    @quiet
+    def test_the_last_gateway_stays_for_a_call_that_leaves_during_its_drain(self):
+        cluster = self.start(hosts=3, gateways=1)
+        url = cluster.deploy("shop", "dawdler", f"--env=BANK={self.bank.origin}/", "--allow-call", self.bank.origin,
+                             "--reply-timeout=30s")
+        self.bank.is_held = lambda *call: self.bank.note(*call) or time.sleep(3)
+        cluster.insist("shop", "GET", "/")
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            due = time.monotonic() + 7
+            pool.submit(request, "POST", url + "/", "7000")
+            wait_until("it has the order", lambda: cluster.insist("shop", "GET", "/").body != b"0 -1")
+            time.sleep(max(0, due - 5.25 - time.monotonic()))  # It drains from 5 s to 5.5 s after the signal.
+            cluster.kill("g1", how=signal.SIGTERM)
+        cluster.up()
+        wait_until("the call has ended", lambda: b"-1" not in cluster.insist("shop", "GET", "/").body)
+        self.assertEqual((cluster.insist("shop", "GET", "/").body, self.bank.arrivals), (b"1 200", [1]))
+
+    @quiet
+    def test_a_gateway_that_has_stayed_for_a_call_lets_other_guests_give_their_last_replies(self):
+        cluster = self.start(hosts=5, gateways=2)
+        url = cluster.deploy("slow", "dawdler", "--gateway=g1")
+
+        def restart():
+            cluster.kill("g2")
+            wait_until("g2 is down", lambda: [each["state"] for each in cluster.status()["gateways"]] == ["up", "down"])
+            cluster.send(signal.SIGTERM, "g1")
+            time.sleep(5)  # Longer than it waits for a successor.
+            wait_until("it serves on", lambda: request("GET", url + "/").status == 200)
+            with concurrent.futures.ThreadPoolExecutor() as pool:
+                order = pool.submit(request, "POST", url + "/", "1000")  # Longer than a drain.
+                while request("GET", url + "/").body == b"0 -1" and not order.done():
+                    time.sleep(0.01)
+                self.bank.answering.set()
+            self.assertEqual(order.result().status, 200)
+            cluster.await_exit("g1")
+            cluster.up()
+
+        self.bill_during(restart, "g1")
+
     def bill_during(self, step, gateway, *flags, count=1):
         self.cluster.deploy("shop", "biller", f"--env=BANK={self.bank.origin}/", "--allow-call", self.bank.origin,
                             "--gateway", gateway, *flags)

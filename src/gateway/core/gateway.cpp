@@ -133,6 +133,11 @@ bool Gateway::may_have_call_news() const {
   });
 }
 
+bool Gateway::may_have_calls(GuestId guest) const {
+  const GuestFrontend* frontend = frontend_of(guest);
+  return frontend && frontend->may_have_calls();
+}
+
 bool Gateway::has_unsaved_calls() const {
   return std::ranges::any_of(
       guests_, [](const auto& each) { return each.second.frontend->call_record()->has_unsaved(); });

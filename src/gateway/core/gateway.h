@@ -64,6 +64,7 @@ class Gateway {
   const FormerEpochs& former_epochs() const { return former_epochs_; }
   // For the last gateway, as it stops: from now on, guests that may call take no new request.
   void refuse_requests_that_may_call() { refuses_callers_ = true; }
+  bool may_have_calls(GuestId guest) const;
   // Whether a call is open, or a request that may lead to one.
   bool has_calls_ahead() const;
   // Whether a call has been sent whose result is not saved.

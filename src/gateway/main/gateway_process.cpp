@@ -200,8 +200,9 @@ class GatewayRole final : public node::NodeRole {
 
   void leave(Task done) override {
     routes_.is_leaving = true;
-    await_calls([this] { return agent_->knows_other_gateways(); },
-                node_.loop().now() + kLongestStay, [this, done] { hand_guests_over(done); });
+    const RealTime limit = node_.loop().now() + kLongestStay;
+    await_calls([this] { return agent_->knows_other_gateways(); }, limit,
+                [this, limit, done] { hand_guests_over(limit, done); });
   }
 
   void count(api::NodeCounters& into) const override {
@@ -276,35 +277,50 @@ class GatewayRole final : public node::NodeRole {
     wait_for(is_over, limit, then);
   }
 
-  void hand_guests_over(const Task& done) {
-    agent_->leave([this, done] {
+  // The last gateway stays until `limit` for a call that leaves during the drain.
+  void hand_guests_over(RealTime limit, const Task& done) {
+    agent_->leave([this, limit, done] {
+      if (!agent_->knows_other_gateways())
+        return finish_calls(limit, [=, this] { leave_with_guests(limit, done); });
       const auto is_rid_of_calls = [this] {
         return !agent_->knows_other_gateways() ||
                (!gateway_.has_calls_ahead() && !gateway_.has_unsaved_calls());
       };
       wait_for(is_rid_of_calls, node_.loop().now() + kNoSuccessor, [=, this] {
         if (is_rid_of_calls()) return give_last_answers(done);
-        stay_for_calls(node_.loop().now() + kLongestStay, done);
+        const RealTime end = node_.loop().now() + kLongestStay;
+        stay_for_calls(end, [=, this] { leave_with_guests(end, done); });
       });
     });
   }
 
-  // The agent goes on offering the guests to others. Those that nobody takes are drained again, or
-  // they could send a call while this gateway leaves.
-  void stay_for_calls(RealTime limit, const Task& done) {
+  // The agent goes on offering the guests to others. Callers that nobody takes are drained again,
+  // or they could send a call while this gateway leaves.
+  void stay_for_calls(RealTime limit, const Task& then) {
     for (const auto& [guest, name] : names_) gateway_.serve_until_moved(guest);
-    const Task go_or_stay = [this, limit, done] {
-      if (gateway_.has_unsaved_calls() && node_.loop().now() < limit)
-        return stay_for_calls(limit, done);
-      give_last_answers(done);
-    };
     await_calls([this] { return names_.empty(); }, limit,
-                [this, go_or_stay] { drain_guests(go_or_stay); });
+                [=, this] { drain_callers([=, this] { finish_calls(limit, then); }); });
   }
 
-  void drain_guests(const Task& then) {
-    const auto left = std::make_shared<size_t>(names_.size());
-    for (const auto& [guest, name] : names_) gateway_.quiesce(guest, [left] { --*left; });
+  void finish_calls(RealTime limit, const Task& then) {
+    if (gateway_.has_unsaved_calls() && node_.loop().now() < limit)
+      return stay_for_calls(limit, then);
+    then();
+  }
+
+  // A call that a guest made in the last moment of its drain leaves during the last answers.
+  void leave_with_guests(RealTime limit, const Task& done) {
+    give_last_answers([=, this] { finish_calls(limit, done); });
+  }
+
+  // A drained guest's clock stands still, so the others are left to give their last replies.
+  void drain_callers(const Task& then) {
+    const auto left = std::make_shared<size_t>(0);
+    for (const auto& [guest, name] : names_) {
+      if (!gateway_.may_have_calls(guest)) continue;
+      ++*left;
+      gateway_.quiesce(guest, [left] { --*left; });
+    }
     wait_for([left] { return *left == 0; }, node_.loop().now() + kLongestDrain, then);
   }
 

@@ -1,4 +1,4 @@
-foreach(guest annalist biller capturer churner clerk dialler diarist fetcher go_between hoarder importer mirror mortal notifier payroll racer renewer till trader)
+foreach(guest annalist biller capturer churner clerk dawdler dialler diarist fetcher go_between hoarder importer mirror mortal notifier payroll racer renewer till trader)
   tercet_guest(${guest} ${guest}.c)
   add_dependencies(tests ${guest}_wasm)
 endforeach()
