@@ -369,6 +369,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A ledger that was being copied outgrew its supplier's disk](copied-ledger-fills-its-supplier.md)
 - [A crashed import exhausted the hosts' memory](crashed-import-exhausts-the-hosts.md)
 - [A damaged module doomed later guests](damaged-module-dooms-later-guests.md)
+- [A dead host's report keeps a discarded original](dead-host-keeps-a-discarded-original.md): still open.
 - [Dead merchants' names failed the bank's calls](dead-merchants-names-fail-the-banks-calls.md)
 - [The bound on the queue behind dear requests refused and reordered cheap ones](dear-queue-refuses-and-reorders.md)
 - [Debugging sections stretched a failover](debug-sections-stretch-a-failover.md)
@@ -422,6 +423,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [One trouble of two hosts was charged many times](ladder-strands-a-guest.md)
 - [A large ledger never regained its fourth replica](large-ledger-never-regains-its-fourth-replica.md)
 - [A large result gave clients each other's replies](large-result-gives-clients-each-others-replies.md)
+- [The last gateway abandoned a call that left during its drain](last-gateway-sends-a-call-in-its-drain.md)
 - [The last gateway left calls behind](last-gateway-sends-calls-that-it-abandons.md)
 - [An archiver took its own copy in S3 for another's](late-put-stops-the-s3-copy.md)
 - [A late successor dropped open orders](late-successor-drops-open-orders.md)
@@ -532,6 +534,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [Rust's timers got every upgrade refused](rust-timers-get-every-upgrade-refused.md)
 - [A restore from S3 brought a stopped guest back](s3-revives-a-stopped-guest-with-an-old-ledger.md)
 - [Seats in one zone confirmed inputs](seats-in-one-zone-confirmed-inputs.md)
+- [The second drain cut off open requests](second-drain-cuts-off-open-requests.md)
 - [A second move lost open calls](second-move-loses-open-calls.md)
 - [A site's restore went wrong after several sites](second-new-site-loses-tenants-tokens.md)
 - [A ledger that was set aside kept its successor off the spare host](set-aside-ledger-blocks-its-successors-spare.md)
