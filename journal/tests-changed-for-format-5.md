@@ -155,6 +155,11 @@ A sixth model, which wrote none of them, read each change since fbfef247 to an e
 | The simulated key attacks | Their rests come from `rests_for()`. | As strict: the count of misses is the same. |
 | `AwaitedTimer`'s five tests | Deleted | Right: they came and went with [a mend that was undone](bugs/giving-an-old-program-timers.md). |
 | `test_charged_requests_that_await_a_stored_timer_are_answered_in_an_overlap` | It is expected to fail, and sends each request once. | The scene and the demand are the same. The bug is a known issue again. |
+| `AnUpgradeWithAToken.OpenBugThatCannotBeginKeepsNobodyWaitingAtANewGateway` | It is expected to fail. | Likewise |
+| `AnUpgradeWithAToken.ThatFailsServesThoseWhoWaitedWithTheFormerOne` | It is skipped in format 3, where it failed. | Acceptable: it is new, and needs a refusal that this format does not make. No test has a failed upgrade with a token there. |
+| The forgery `two_inputs_get_one_seq` | It copies a number that a client saw, and not 1. | As strict: the same rule must catch it. [The old one was wrong](bugs/a-forgery-that-no-client-could-see.md). |
+| `Trials.PredictTheSlipsThatASlowHostThenCauses` | It pays off the meter's debt after each hiccup. | **Its timing changed after a failing run.** Its exact counts are the same, and it is about the prediction, which assumes no wait. But it no longer shows that five hiccups leave a quiet guest with none. That is [a cost of a mend](bugs/silent-steps-were-not-counted.md). |
+| `sim.key-by-the-prices` | Its attacker expects the higher prices. Its seed and limits are the same. | **The workload changed after fresh seeds failed.** That is right for an attack that must keep step with the meter. But it now gets at most 109 bits where about 120 could be had, so it is a **less sharp** check of the limit of 128. |
 
 ## The replacements of weakened tests
 

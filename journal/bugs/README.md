@@ -330,6 +330,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A 202 hid a refused key](a-202-hid-a-refused-key.md)
 - [A broken host could exhaust other nodes' memory](a-broken-host-exhausted-other-nodes.md)
 - [A deployment took a name that only hosts knew](a-deployment-took-a-name-that-only-hosts-knew.md)
+- [A forgery that no client could see](a-forgery-that-no-client-could-see.md)
 - [A former host foresaw a guest's random bytes](a-former-host-foresaw-random-bytes.md)
 - [A sound fourth seat was retired after a slow request](a-fourth-seat-was-retired-after-a-slow-request.md)
 - [A key lets an upgrade empty a ledger](a-key-lets-an-upgrade-empty-a-ledger.md)
@@ -452,6 +453,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [Move throws away the last copy](move-throws-away-the-last-copy.md)
 - [A move turned a sibling's 503 into a timeout](move-turns-a-passed-on-503-into-a-timeout.md)
 - [A move turned a sibling's decline into a timeout](move-turns-a-siblings-decline-into-unknown.md)
+- [A move amid an upgrade let the former token in](moved-token-upgrade-lets-the-former-token-in.md)
 - [A new guest pushed out the backups of a tenant's stopped one](namesake-deletes-a-tenants-backups.md)
 - [A guest that was deployed just after a rebuild was stopped with no archive](new-guest-after-a-rebuild-is-stopped-unarchived.md)
 - [A new leader's calendar had a namesake restored](new-leaders-calendar-restores-a-namesake.md)

@@ -8,7 +8,7 @@ Found by: a model's check of the mends.
 
 **Cause.** Tokens are checked before sealing, and replicas hold requests after it. A gateway that knew of the takeover also ignored all settings until etcd knew of it too.
 
-**Mend.** The gateway keeps a request unsealed if only one of the two settings accepts it, and judges it once the outcome is released. That begins 250 ms before the upgrade is due, a time that says no more of the hosts than the upgrade's own. A new gateway that inherits the order cannot know whether it was logged, and so keeps them [until it does](inherited-token-upgrade-shuts-callers-out.md). After a takeover, a gateway follows the token in etcd's copy of the order.
+**Mend.** The gateway keeps a request unsealed if only one of the two settings accepts it, and judges it once the outcome is released. That begins 250 ms before the upgrade is due, a time that says no more of the hosts than the upgrade's own. A new gateway that inherits the order cannot know whether it was logged, and so begins at once, [even if it was not](inherited-token-upgrade-shuts-callers-out.md). After a takeover, a gateway follows the token in etcd's copy of the order.
 
 | another way | why not |
 | --- | --- |
