@@ -37,7 +37,7 @@ paths:
       security: [{}, caller: []]
       requestBody: {content: {"*/*": {}}, description: At most 16 MiB.}
       responses:
-        "202": {description: "Saved on two hosts, with `Preference-Applied: respond-async`."}
+        "202": {description: "Saved on two hosts, with `Preference-Applied: respond-async`. Its key may yet be refused.", content: {text/plain: {}}}
         "400": {$ref: "#/components/responses/Problem", description: The request or its key is malformed.}
         "401": {$ref: "#/components/responses/Problem", description: The guest needs its callers' token.}
         "404": {$ref: "#/components/responses/Problem", description: There is no such guest.}
@@ -52,6 +52,7 @@ paths:
         "429": {$ref: "#/components/responses/Problem", description: Over the rate limit or the allowance of bytes. Not saved. See `Retry-After`.}
         "431": {$ref: "#/components/responses/Problem", description: "The headers are too long."}
         "500": {$ref: "#/components/responses/Problem", description: "The request crashed the guest, and was undone."}
+        "501": {$ref: "#/components/responses/Problem", description: The Transfer-Encoding is not `chunked`.}
         "502": {$ref: "#/components/responses/Problem", description: The guest gave no reply that HTTP allows.}
         "503": {$ref: "#/components/responses/Problem", description: "Not saved. With no `Retry-After`, the guest has halted or has no room for this kind of key."}
         "504": {$ref: "#/components/responses/Problem", description: The outcome is unknown. Repeat with the same key.}
@@ -60,6 +61,7 @@ paths:
           description: The guest's voted reply. It may have any status, those above included.
           headers:
             Idempotent-Replayed: {schema: {const: "true"}, description: The reply is that of an earlier request.}
+            Server-Timing: {schema: {type: string}, description: "`held;dur=MS`, if the schedule held the reply for a tick or more beyond its deadline."}
             Tercet-Gateway: {schema: {type: string}, description: "If the request was passed on, the URL of the guest's own gateway."}
           content: {"*/*": {}}
 
@@ -318,6 +320,17 @@ paths:
         "409": {$ref: "#/components/responses/Problem", description: "It is not waiting to recover, or its gateway can still fill its seats."}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/guests/{guest}/salvage:
+    parameters: [$ref: "#/components/parameters/guest"]
+    post:
+      summary: Let a forced recovery go on without the archive, only so that a backup can start a fork. The operator's restore of a file then replaces the guest.
+      operationId: salvage
+      tags: [controller]
+      responses:
+        "204": {description: Done. The guest never serves again.}
+        "409": {$ref: "#/components/responses/Problem", description: No forced recovery waits for its archive.}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/hosts/{host}/drain:
     parameters: [{name: host, in: path, required: true, schema: {type: string}}]
     put:
@@ -383,7 +396,7 @@ paths:
     parameters: [{name: guest, in: path, required: true, schema: {type: string}}]
     post:
       summary: Fence the guest that last had this name, and continue it from the archive.
-      description: It answers once the guest serves. See archive.md.
+      description: It answers once the guest serves. See backups.md.
       operationId: restoreFromArchive
       tags: [controller]
       security: [operator: [], tenant: []]
@@ -546,12 +559,12 @@ paths:
 
   /v1/archive/site:
     post:
-      summary: Put back the tenants and quotas of the cluster that the archivers served before.
+      summary: List the guests that the register has and this etcd lacks.
       operationId: restoreSite
       tags: [controller]
       responses:
         "200":
-          description: That cluster's guests which are yet to be restored here.
+          description: The guests that are yet to be restored here.
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/ArchivedGuest"}}}}
         default: {$ref: "#/components/responses/Refusal"}
 
@@ -560,7 +573,7 @@ paths:
       summary: One round of putting back the guests that hosts keep and etcd does not list.
       description: |
         For the next ten minutes, hosts may join with disks that this etcd does not know. Repeat it while any guest is
-        `pending`. See rebuild.md.
+        `pending`. See backups.md.
       operationId: rebuild
       tags: [controller]
       requestBody:
@@ -1089,6 +1102,7 @@ components:
         archive: {enum: [calls, all], default: calls, description: "What waits for the archive."}
         retention_hours: {type: integer, default: 0, description: "How far back a restore from the archive can go."}
         continues: {type: boolean, default: false, description: "For a restore: no call needs review."}
+        shard: {$ref: "#/components/schemas/Shard"}
         former_tenant: {type: string, description: "For a restore by the operator that names no tenant."}
         doubt_left_s: {type: [number, "null"], description: "For a restore that continues a fork: how long it still doubts unknown keys."}
         former_name: {type: string, description: "Of the guest that was backed up. What was withdrawn from it stays withdrawn."}
@@ -1109,7 +1123,7 @@ components:
         rate_limit: {type: integer, default: 10000, description: "Requests per second."}
         bandwidth_mib: {type: integer, default: 16, description: "MiB per second of large requests, and as much of the results of calls and of outputs. More wait."}
         key_limit: {type: integer, default: 300000, description: "How many idempotency keys keep their replies."}
-        key_history: {type: integer, default: 5000000, description: "Room for older keys, which get 410. A UUIDv7 needs none."}
+        key_history: {type: integer, default: 5000000, description: "Room reserved for older keys. From the default up, it grows to 100 million."}
         key_lifetime_s: {type: number, default: 86400}
         tenant: {type: string, description: "The operator's."}
         "on": {type: array, items: {type: string}, description: "The operator's. Three hosts."}
@@ -1118,7 +1132,7 @@ components:
         tick_ms: {type: [number, "null"], description: "The operator's. By default, the cluster's."}
         delay_ms: {type: [number, "null"], description: "The operator's. By default, the cluster's."}
         grace_ms: {type: [number, "null"], description: "The operator's. At least two ticks. By default, the cluster's."}
-        deadline_ms: {type: [number, "null"], description: "The operator's. It fixes the deadline. By default the guest follows the cluster's, which is measured."}
+        deadline_ms: {type: [number, "null"], description: "The operator's. By default the guest has the controllers' deadline."}
         slip_burst: {type: [integer, "null"], description: "The operator's. By default, the cluster's."}
         slip_refill_ms: {type: [number, "null"], description: "The operator's. By default, the cluster's."}
 
@@ -1142,8 +1156,8 @@ components:
         allowed_calls: {type: [array, "null"], items: {type: string}}
         idempotent_origins: {type: [array, "null"], items: {type: string}}
         partners: {$ref: "#/components/schemas/PartnerChanges"}
-        caller_token: {type: [string, "null"], description: Not empty.}
-        no_caller_token: {type: boolean, description: Anyone may call it.}
+        caller_token: {type: [string, "null"], description: "An upgrade changes no token, so any but the present one gets 400."}
+        no_caller_token: {type: boolean, description: It gets 400 if the guest has one.}
         credential_headers: {type: [array, "null"], items: {type: string}}
         ignored_headers: {type: [array, "null"], items: {type: string}}
         key_scope: {type: [array, "null"], items: {type: string}, description: It cannot change once it is set.}
@@ -1151,7 +1165,7 @@ components:
         restart_on_crash: {type: [boolean, "null"]}
         listen: {type: [boolean, "null"]}
         force: {type: boolean, default: false, description: The old program is given no time to finish or to save.}
-        discard_memory: {type: boolean, default: false, description: "Restart it though it has not saved, or has unmarked work left at the time limit."}
+        discard_memory: {type: boolean, default: false, description: "Restart it though it has not saved, or has a timeout or a task left at the time limit."}
         done_at: {type: string, enum: [block, look, exit], default: block, description: What ends a step for a program that does not say.}
         time_limit_s: {type: [number, "null"], minimum: 1, maximum: 120, description: "To finish, and again to save and start. Otherwise 5 and 10."}
 
@@ -1198,10 +1212,13 @@ components:
         upgrading: {type: boolean}
         slowed: {type: boolean, description: "Its work has taken longer than its clock says, so its speed is cut for now."}
         awaits_review: {type: boolean, description: "It takes no request, and its calls are held."}
+        hold: {type: string, enum: [none, draining, stopping, review, possible-loss, salvage], description: Why it takes no request.}
         secrets: {type: array, items: {$ref: "#/components/schemas/Secret"}}
         restored_from: {type: string, description: "In the answer to a restore from the archive: which guest and which moment it brought back."}
         left_out: {type: array, items: {type: string}, description: "In the answer to a restore, the settings that it left out as withdrawn since."}
         instance: {type: string, description: Tells it from other guests that have had its name.}
+        feed: {type: string, description: "The URL of its feed, or empty."}
+        shard: {$ref: "#/components/schemas/Shard"}
 
     Guest:
       type: object
@@ -1221,10 +1238,13 @@ components:
         key_fill_percent: {type: integer, description: Of its room for idempotency keys that are no UUIDv7.}
         slowed: {type: boolean, description: "Its work has taken longer than its clock says, so its speed is cut for now."}
         awaits_review: {type: boolean, description: "It takes no request, and its calls are held."}
+        hold: {type: string, enum: [none, draining, stopping, review, possible-loss, salvage], description: Why it takes no request.}
         secrets: {type: array, items: {$ref: "#/components/schemas/Secret"}}
         restored_from: {type: string, description: "In the answer to a restore from the archive: which guest and which moment it brought back."}
         left_out: {type: array, items: {type: string}, description: "In the answer to a restore, the settings that it left out as withdrawn since."}
         instance: {type: string, description: Tells it from other guests that have had its name.}
+        feed: {type: string, description: "The URL of its feed, or empty."}
+        shard: {$ref: "#/components/schemas/Shard"}
         id: {type: integer}
         gateway: {type: string}
         displaced: {type: boolean, description: "Its tenant has a dedicated gateway, but it is on a shared one."}
@@ -1235,7 +1255,7 @@ components:
         standby_state: {type: string, enum: [ready, catching-up, stalled, down, unneeded, awaited, no-host]}
         reserve: {type: string, description: "The host that races its learner. Empty if it has none."}
         reserve_state: {type: string, enum: [ready, catching-up, stalled, down, ""]}
-        snapshot_mib: {type: integer, description: "What a new replica would have to fetch."}
+        snapshot_mib: {type: integer, description: "The size of its snapshot, or of a first one that it has yet to store."}
         requests: {type: integer}
         replies: {type: integer}
         refused: {type: integer}
@@ -1245,12 +1265,16 @@ components:
         crashes: {type: integer, description: "Those that cost only their request, in all epochs."}
         data_used_percent: {type: integer, description: "How much of its data_mib its files and its store take."}
         store_full: {type: boolean, description: "Only the store's reserve is left, so calls that may write are refused."}
+        waiting: {type: string, description: "What its program is waiting for, such as room in its store, and what to do about that. Usually empty."}
+        crashes_that_dropped_work: {type: integer, description: "Those that cost it its memory, and so any work that it had in hand, since it was deployed or restored."}
+        dropped_results: {type: integer, description: "Results of calls other than GET or HEAD that a program may not have booked before it crashed or was forced out. Its log names the calls."}
         archive:
           type: object
           properties:
             archivers: {type: array, items: {type: string}, description: "None if it is not archived."}
             behind: {type: array, items: {type: string}, description: "Those that are down or have yet to catch up."}
             lag_ms: {type: number, description: "The age of the oldest saved entry that most of them cannot replay."}
+            wait: {enum: ["", no_quorum, seats_behind, unknown_guest, lag], description: "Why it takes no request, if its archive is the cause."}
         late_medians: {type: integer, description: "Decisions later than their anchor."}
         missed_ticks: {type: integer, description: "Outputs whose second copy missed its tick, or its deadline."}
         slips: {type: integer, description: "Times that the guest's schedule could not be kept."}
@@ -1262,6 +1286,7 @@ components:
         bits_owed: {type: number, description: "What it has yet to pay off, at 45 bits an hour. Over 32 can lengthen its deadline."}
         least_rung: {type: integer, description: "The lowest rung that those bits allow."}
         deadline_ms: {type: number, description: "From a step to the release of its outputs, on rung 0."}
+        deadline_needed_ms: {type: number, description: "The deadline that its last steps call for, or 0."}
         rung: {type: integer, description: "Rungs add 8, 16, ... 256 ms to its deadline, and then 256 ms more each."}
         slowdown: {type: integer, description: "How often its speed is cut by a sixth, because its hosts fell a second behind."}
         stopping: {type: boolean, description: "It is held for its stop. awaits_review is then true too."}
@@ -1381,6 +1406,15 @@ components:
         max_fourth_replicas: {type: integer}
         max_deployments: {type: integer, description: "Deployments, upgrades and restores in a minute."}
 
+    Shard:
+      type: [object, "null"]
+      description: The guest is named SERVICE.NUMBER, and the headers of its key_scope choose the shard of a request to SERVICE.
+      properties:
+        service: {type: string}
+        number: {type: integer}
+        count: {type: integer, description: From 1 to 64.}
+        salt: {type: string, description: "Random, and the same for all of a service's shards."}
+
     PartnerChanges:
       type: object
       description: What is left out stays as it is, or has its default.
@@ -1392,8 +1426,9 @@ components:
         unset_client_certs: {type: array, items: {type: string}, description: Origins.}
         unset_call_authorities: {type: array, items: {type: string}, description: Origins.}
         secrets: {type: array, items: {$ref: "#/components/schemas/NamedSecret"}, description: For the program to read.}
-        overlap: {type: [boolean, "null"], description: "In an upgrade, the old program may await its partners beside the new one."}
+        overlap: {type: [boolean, "null"], description: "Obsolete. It only says that the store holds all that the program knows."}
         unset_secrets: {type: array, items: {type: string}, description: Names.}
+        feed: {type: [string, "null"], description: "The URL to which its commits are posted, or empty for none."}
 
     NamedSecret:
       type: object
@@ -1428,6 +1463,20 @@ components:
         mips: {type: integer}
         present_mips: {type: integer, description: Less than mips while it is slowed.}
         instructions: {type: integer, description: From the guest's start to its latest reply.}
+        held_replies: {type: integer, description: That the schedule held for a tick or more beyond their deadline.}
+        held_replies_ms: {type: number, description: "How long those replies were held, in all."}
+        held_calls: {type: integer}
+        held_calls_ms: {type: number}
+        feed:
+          type: [object, "null"]
+          properties:
+            state: {type: string, enum: [current, behind, beginning, copying, damaged]}
+            behind_since: {type: [number, "null"], description: "The receiver may lack commits from then on, in seconds since 1970. Null while it is under a second behind."}
+            backlog_percent: {type: integer}
+            failures: {type: integer, description: "Of attempts, in a row."}
+            last_status: {type: integer, description: "Of the last of those, or 0 if it had no response."}
+            copied_keys: {type: integer}
+            gaps: {type: integer, description: Since the guest was deployed or restored.}
         calls: {type: integer}
         call_results:
           type: array
@@ -1458,6 +1507,8 @@ components:
               client_errors: {type: integer}
               server_errors: {type: integer}
               instructions: {type: integer}
+              held: {type: integer, description: Replies and calls that the schedule held.}
+              longest_hold_ms: {type: number}
 
     Replica:
       type: object
@@ -1477,6 +1528,7 @@ components:
         zone: {type: string, description: "Empty if it has none."}
         pid: {type: integer}
         admin_url: {type: string}
+        release: {type: string, description: "Of Tercet, such as 0.4.0. Empty for an earlier one."}
         newest_format: {type: integer, description: "That its release knows."}
         state: {enum: [up, down, draining, drained]}
         address: {type: string}
@@ -1501,6 +1553,7 @@ components:
         zone: {type: string, description: "Empty if it has none."}
         pid: {type: integer}
         admin_url: {type: string}
+        release: {type: string, description: "Of Tercet, such as 0.4.0. Empty for an earlier one."}
         newest_format: {type: integer, description: "That its release knows."}
         state: {enum: [up, down]}
         url: {type: string}
@@ -1514,6 +1567,7 @@ components:
         replace: {type: boolean, default: false, description: "Even if this cluster lists the guest."}
         force: {type: boolean, default: false, description: "For the operator: one archiver will do."}
         until: {type: number, description: "Go back to this Unix time, as a fork."}
+        accept_loss: {type: boolean, default: false, description: "Serve at once, even if its last replies may be missing."}
 
     FileTicket:
       type: object
@@ -1541,7 +1595,7 @@ components:
         doubt_left_s: {type: [number, "null"], description: "For a restore that continues this guest."}
         has_open_work: {type: boolean, description: "The guest is still at work, or a call that is not held has no result."}
         held: {type: integer}
-        hold: {type: string, enum: [none, draining, stopping, review]}
+        hold: {type: string, enum: [none, draining, stopping, review, possible-loss, salvage]}
         doubts_keys: {type: boolean, description: "An ordinary key that it does not know gets 423."}
         unsent: {type: array, items: {type: integer}, description: "The held calls that no earlier gateway can have sent."}
         calls:
@@ -1574,7 +1628,6 @@ components:
       properties:
         name: {type: string}
         succession: {type: integer, description: "Names a guest together with its continuations."}
-        was_superseded: {type: boolean, description: "Another guest had its name after it was lost, so it may lack that one's calls."}
 
     Archiver:
       type: object
@@ -1584,13 +1637,17 @@ components:
         zone: {type: string, description: "Empty if it has none."}
         pid: {type: integer}
         admin_url: {type: string}
+        release: {type: string, description: "Of Tercet, such as 0.4.0. Empty for an earlier one."}
         newest_format: {type: integer, description: "That its release knows."}
         state: {enum: [up, down]}
         set: {type: string}
         tenant: {type: string, description: "To which its set is dedicated, if any."}
         guests: {type: integer, description: "In its archive, stopped ones included."}
         bytes: {type: integer}
-        refilling: {type: boolean, description: "It may lack a stopped guest that another of its set has."}
+        refilling: {type: boolean, description: "It may lack a stopped guest, or history, that another of its set has."}
+        set_size: {type: integer}
+        counts: {type: boolean, description: "It is up, and has heard its peers since it started."}
+        unheard: {type: array, items: {type: string}, description: "The peers that it waits for."}
 
     Controller:
       type: object
@@ -1600,6 +1657,7 @@ components:
         zone: {type: string, description: "Empty if it has none."}
         pid: {type: integer}
         admin_url: {type: string}
+        release: {type: string, description: "Of Tercet, such as 0.4.0. Empty for an earlier one."}
         newest_format: {type: integer, description: "That its release knows."}
         state: {enum: [up, down]}
         leader: {type: boolean}

@@ -41,6 +41,7 @@ if(NOT BUILD_TESTING)
   return()
 endif()
 tercet_guest(hello examples/hello.c)
+tercet_guest(fed_ledger examples/feed/ledger.c)
 tercet_guest(mailbox examples/mailbox.cpp)
 
 # Debian's rustc comes first: it is the one that libstd-rust-dev-wasm32 goes with.

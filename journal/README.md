@@ -57,6 +57,9 @@ The code and every check of it were written and run by models. Where an entry sa
 - [A meter that only counts](a-meter-that-only-counts.md): what one host can have told a guest.
 - [Work that outran its hosts](work-that-outran-its-hosts.md): a napping guest, snapshots that queued, and a 504 that showed a reset.
 - [A replacement could be seen](a-replacement-could-be-seen.md): no median moved, and the guest read 85% of the bits.
+- [Bystanders that tenants can reach](bystanders.md): they ended the debts of common stalls, but a tenant on a third of them passed a key in half a minute, so they were left out.
+- [Controllers as bystanders](controllers-as-bystanders.md): what was built instead, with a fixed deadline, and how it was attacked.
+- [A fourth replica as a precaution](a-fourth-replica-as-a-precaution.md): for an hour after a lost seat or a debt.
 
 ## Running a guest
 
@@ -76,6 +79,8 @@ The code and every check of it were written and run by models. Where an entry sa
 - [A replica's steps](replica-steps.md): why no horizon, budget or restore leaves a trace.
 - [The key table](key-table.md): 300,000 idempotency keys inside the replicated state.
 - [Five million keys in ten bytes each](key-history.md): refusing a repeat whose reply is gone, and what that costs.
+- [A feed of commits](a-feed-of-commits.md), and [shards](shards.md): getting a ledger out, and going beyond one guest.
+- [Random keys by default](random-keys-by-default.md): a room that grows to disk with use.
 - [Where calls meet restores](calls-meet-restores.md): lost calls between guests, and what 50,000 open calls broke.
 - [Partners](partners.md): where a client key lives, classes of origins, 10,000 open calls, and calls between guests.
 - [No key is forgotten early](no-key-is-forgotten-early.md): a full guest refuses ordinary keys, and stops its 202s first.
@@ -88,9 +93,17 @@ The code and every check of it were written and run by models. Where an entry sa
 - [Locks and jobs in an overlap](locks-and-jobs-in-an-overlap.md): a program that is seen to have either finishes first.
 - [The last room](the-last-room.md): how a full store books its charges, and why it makes no calls.
 - [Mends that are designed and not built](mends-not-yet-built.md)
+- [Rest instead of guesses](rest-instead-of-guesses.md): memory goes only when a program can do nothing more, and a booking waits for room.
+- [A call that is committed with its transaction](a-call-that-is-committed.md): stored calls, and how their client still gets one reply.
+- [What a scan sees](what-a-scan-sees.md): one state of the store, or an error.
+- [Erasing what a commit frees](erasing-what-a-commit-frees.md)
+- [The engine runs one old format](one-old-format.md): what went with formats 3 and 4, and why settings keep theirs.
+- [What a crash drops](what-a-crash-drops.md): work in memory cannot be kept, so its loss is reported.
+- [One guest at full speed](one-guest-at-full-speed.md): the agenda in the journal, cheaper calls, and HTTP/2 to partners.
 
 ## The archive
 
+- [Restores, in detail](restores-in-detail.md): the exact rules for rare cases of backups, restores, rebuilds and the register.
 - [An archive](an-archive.md): recording the log, so that a restore need not guess.
 - [A restore guesses nothing](a-restore-guesses-nothing.md): what replaced the seeds of unfinished work, and the facts that a review and a rebuild now record.
 - [A cheaper archive, on by default](a-cheaper-archive.md): what its CPU went on, its allowance between real machines, and backups of any size.
@@ -100,6 +113,10 @@ The code and every check of it were written and run by models. Where an entry sa
 - [Prepare a restore, then commit](prepare-a-restore-then-commit.md): nothing is sealed or deleted before its successor has been rehearsed.
 - [One successor for a final backup](one-successor-for-a-final-backup.md): the stop records the file's state, and a restore uses that record up.
 - [Archivers refill each other](archivers-refill-each-other.md)
+- [Archivers have the last word](archivers-have-the-last-word.md): a gateway asks before it serves, and a restarted archiver first hears its peers.
+- [One register](one-register.md): names, stops and credentials, in place of witnesses that objected only if they were up.
+- [One verdict for every way back](one-verdict-for-every-way-back.md): exact, short or a fork.
+- [An archive that is not compressed](an-archive-that-is-not-compressed.md): a frame's length told how alike two requests were.
 
 ## Placement and control
 
@@ -124,9 +141,12 @@ The code and every check of it were written and run by models. Where an entry sa
 - [An old etcd](an-old-etcd.md): tombstones, and how a host tells that etcd has gone back.
 - [Rebuilding from the disks](rebuilding-from-the-disks.md): what a swap must leave behind, so that etcd can be lost.
 - [A late witness](a-late-witness.md)
+- [A directory for gateways](a-directory-for-gateways.md): each follows only its own guests' records.
+- [A lost zone at full size](a-lost-zone-at-full-size.md): 12 s, where the aim is 5.
 
 ## Cost and scale
 
+- [Speeds that left the manual](speeds-that-left-the-manual.md): older figures for restores, large ledgers and each interface.
 - [A tenth of the fleet, with the defaults](a-tenth-of-the-fleet-with-the-defaults.md)
 - [The whole fleet, with the defaults](the-whole-fleet.md)
 - [The whole fleet, again](the-whole-fleet-again.md): after the mends of the meter, the leader and the generator.
@@ -149,6 +169,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [What stalls the log](what-stalls-the-log.md): not its bytes, but the snapshots and deletions beside it.
 - [Small gains, not kept](small-gains-not-kept.md): link-time optimisation, allocators and prefetching, measured side by side.
 - [The build and the allocator](the-build-and-the-allocator.md): a huge page of code, and mimalloc for gateways alone.
+- [What kept an overload going](what-kept-an-overload-going.md): slow archivers, a gateway's stalls, and the results of calls.
 - [One budget for admission](one-budget-for-admission.md): one bucket with three rates, and what the leak meter made of an overload.
 - [Admission, whatever is owed](admission-whatever-is-owed.md): why the acquirer was refused, and a limit that grows when the hosts have room.
 - [Shedding by measured capacity](shedding-by-measured-capacity.md): slips say too little about an overload, so the gateway measures, and pays a slip for each cut.
@@ -183,6 +204,14 @@ The code and every check of it were written and run by models. Where an entry sa
 - [The leader's work](the-leaders-work.md): indexes in place of scans, and listings paged by size.
 - [Short stalls, and late seats](short-stalls-and-late-seats.md): build at once, but swap only when the trouble has lasted.
 - [Slow or stalled](slow-or-stalled.md): hosts report processor time, and one judge replaced five limits. Where a Go module's second goes.
+- [A jam at the listening socket](a-jam-at-the-listening-socket.md): accepting in step with handshakes, and a kernel queue that is bounded in time.
+- [A benchmark at the brief's own density](dense-traffic.md), and [a cheaper load generator](a-cheaper-generator.md).
+- What a dense request costs [a host](what-a-dense-reply-costs-a-host.md) and [its gateway](what-a-client-thread-costs.md): each change, and those that were not kept.
+- [Writing less, and in the log's gaps](writing-in-the-logs-gaps.md): first snapshots made most of the tail.
+- [An archiver that writes once](an-archiver-that-writes-once.md): large batches go straight to their guest's file.
+- [What stops `lost-hosts`](what-stops-lost-hosts.md): the disk's sustained speed, most of which snapshots take.
+- [What a sleep costs](what-a-sleep-costs.md): why a reply is no cheaper than in 0.3.0, and [how to build that release for comparing](the-baseline.md).
+- [Where the time goes](where-the-time-goes.md): the main job on separate machines, beside their limits.
 
 ## Tenants and operators
 
@@ -218,9 +247,12 @@ The code and every check of it were written and run by models. Where an entry sa
 - [Weaknesses that stand](weaknesses-that-stand.md): which of them let one tenant, client or host harm another's guest.
 - [What no gateway can know](what-no-gateway-can-know.md): the open bugs in which two runs look alike.
 - [A quiet guest on a starved gateway](a-quiet-guest-on-a-starved-gateway.md): where it waits.
+- [An upgrade changes no token](an-upgrade-changes-no-token.md)
 
 ## Knowing that it works
 
+- [Breaking the speed work](breaking-the-speed-work.md), and [a second reading of the tests that it changed](tests-changed-for-speed-and-load.md).
+- [Breaking the keys, the feed, the shards and the bystanders](breaking-keys-feed-and-load.md), and [a second reading of the tests that they changed](tests-changed-for-keys-feed-and-load.md).
 - [Forty-one seeds that failed](forty-one-seeds.md): one bug in a host, and the simulator's own mistakes.
 - [What the simulator found](what-the-simulator-found.md): bugs in the system, and bugs in the checks.
 - [Testing real processes](testing-real-processes.md): the tests passed at once, so we tested the tests.
@@ -233,11 +265,23 @@ The code and every check of it were written and run by models. Where an entry sa
 - [Denying the CPU](denying-the-cpu.md): slowing one host of many, and no other.
 - [What the lints and sanitizers found](lints-and-sanitizers.md): very little, and five planted bugs that the tests alone let pass.
 - [A quicker build and CI](a-quicker-build-and-ci.md): batches of sources, small tests, and three pools that all builds share.
+- [A shorter CI](a-shorter-ci.md): what the sanitizers need not run, and the times, warm and cold.
+- [Pinning what old releases did](pinning-what-old-releases-did.md): logs and disks from real builds.
+- [A call as the save begins](a-call-as-the-save-begins.md): a test that failed now and then, and was right.
+- [The sanitizer's lost frames](the-sanitizers-lost-frames.md): why one shard of unit tests ran ten times slower.
+- [What the work on bookings still lacks](what-bookings-still-lack.md): each aim beside its test.
+- [The last checks of 0.4.0](the-last-checks-of-0.4.0.md), and [of 0.3.0](the-last-checks.md).
+- [Trying to break the release of 0.4.0](breaking-the-release.md), and [a second reading of the tests that changed for it](tests-changed-for-the-release.md).
+- [Tests that failed on correct code, or seemed to](tests-that-failed-on-correct-code.md)
+- [Tests changed for format 6](tests-changed-for-format-6.md), and [for recovery and rest](tests-changed-for-recovery-and-rest.md): a second reader's verdict on each.
+- [Trying to break format 6](breaking-format-6.md): four findings on real processes, and what held.
+- [Drawn programs](drawn-programs.md): a story for the handlers that nobody thought of.
 - [The moves](the-moves.md): libraries cut along their includes, and the lab as a second program.
 - [Regrouping and splitting](regrouping-and-splitting.md): ten folders and real classes, held to the simulator's fingerprint.
 - [Following one request](following-one-request.md): where a new reader stumbled, and words that meant two things.
 - [Tests that rewrite themselves](tests-that-rewrite-themselves.md): transcripts and golden files, and how a rewrite is kept from approving a bug.
 - [A manual for strangers](a-manual-for-strangers.md): what is generated, what is run, and how diagrams are drawn with no other host.
+- [A stranger reads 0.4.0](a-stranger-reads-0.4.0.md): a model follows the README and the tutorial, and says what it could not understand.
 - [Checking the bound](checking-the-bound.md): what the hosts' pace could still move, a suspension that never ended, and what a strict budget costs.
 - [Files in pages](files-in-pages.md): why all of `/data` is one paged memory, and its index is thrown away.
 - [A socket with no connection](a-socket-with-no-connection.md): where `--listen` plays the client, when a request is handed over, and what Go costs.

@@ -55,3 +55,15 @@ A napping guest that stopped answering on one core, and a seed of `same-slips-wi
 - **The brake waited for a request's last call.** For a request that begins 1,024 calls that is minutes. It now waits for the first, and without limit only while other requests are open.
 - **The leak trial's control.** The spy makes calls, so with one replica on a paused host its monotonic clock stood at random, and the distance that must show a leak fell from 0.92 to between 0.25 and 0.48. Channel (a) now reads the calendar, as an attacker would: 0.91 and 0.93 for one replica, and 0.03 and 0.04 for three.
   The spy's other readings still use the monotonic clock, and may understate a leak where steps are over 64 ms late.
+
+## A handler that spun on the clock
+
+A Go handler that spins for 1.5 s beside an open call went unanswered for over a minute on busy hosts.
+
+**The wrong guess** was that its spinning kept its steps late, and so its clock standing. So a program that had read a standing clock 1,000 times napped for a millisecond in each further read, which costs hosts nothing. The test still failed in two runs of three. The status showed why: there were only two late steps, and the guest was on the top rung for its *long work*. That wait leaves the clock 64 ms in each 2 s, so the spin would take 48 s, and its own length renewed the wait.
+
+**The cause** was a circle. The clock stood for a call whose result had long been in the inbox, and the program would not take that result until its clock had moved. Now, at each notice of long work, the engine looks whether every open call's result has come. If so the clock goes on, as it would have on a healthy cluster. The notices are points at which every host stops the guest anyway. To let the clock run for any program that spins was dropped, since a busy worker would then count a whole pause against its other calls.
+
+## Details
+
+While a guest has a plain call open, its monotonic clock stops during a failover, and between a backup and its restore. That clock also runs slow while the guest's outputs wait behind a large body or a long computation. A program that spins on it therefore spins longer, at most until its results have come.

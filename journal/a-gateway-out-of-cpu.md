@@ -92,3 +92,15 @@ but the flood lasted two or three times as long, and once the gateway lost its g
 The next run of the check failed in another way: the controller took the starved gateway's guests, since it "did not follow etcd". Its connections to etcd had queued among its clients'. They now go first, like the links.
 
 The marker, the second set and the levels have since given way to [fair shares](fair-shares-of-a-gateway.md).
+
+## Details
+
+[The manual](../docs/network.md#when-a-gateway-is-out-of-cpu) says what clients see. Requests wait in two places, and in both each guest has a queue of its own: in the clients' sockets until a client thread reads them, and then for the core thread. Requests that other gateways pass on join the second queue. One rule refuses what has waited too long in either.
+
+- The core thread gives at most half of its time to new requests, and takes them from each guest in turn. While it has had no break for 32 ms, it takes only 250 a second from each guest. If that happens twice in 250 ms, it gives new requests less time.
+- Further requests get 503 while 64 MiB wait for the core thread to see them, or while 64 MiB of one guest wait in its queue.
+- If a batch leaves more than a third of the deadline late, its step is judged later by the excess.
+- A copy that has reached the gateway's machine is in time, however late it is read. A gateway that has stalled for 32 ms first sends the hosts what it owes them, and gives them their deadline again.
+
+In a storm of connections, throttling begins once 256 more connections have come than four for each completed handshake. It applies to each address that has since abandoned four handshakes. Such addresses are let in at four connections for each handshake, while other addresses get in at once and go first.
+Once a connection has waited in the kernel's accept queue for 250 ms, that queue is cut to what the gateway accepts in 100 ms.

@@ -92,3 +92,9 @@ Fifteen stories failed or hung when their guests had cold pages. In none was the
 | `new-format`, `full-store`, `same-refusals` | The option overrode the quota or the speed that the story is about. |
 
 `sim.cold-stories` tells all that `tests/sim/cold_stories.txt` lists. The long attacks on keys were not run to their ends with it, and the control of `key-in-a-rush` fails there.
+
+## Details
+
+A further cold block costs 25,000 instructions instead of 83,200 if it is read in the same call, or in a commit of eight writes or more.
+
+A guest whose `--data-mib` was raised past 1,024 keeps in memory the blocks that it had.

@@ -38,3 +38,7 @@ a summary of what the guest's clients see. The instructions are part of the vote
 The use of memory, data and keys is a voted output, released on the schedule. A call is counted when it is released, and its result when it is sealed.
 A cut of its speed is a slip, and the guest could read it from its own clock.
 Nothing here is a real duration: there is no latency, no CPU time and no lag. The simulator's stories `noisy-neighbour` and `same-slips` demand that slowed hosts leave these counts as they were.
+
+`tercet usage` counts instructions from the guest's first reply at its present gateway, so they may show as 0 until a few more have left.
+
+The delay in `Server-Timing` includes the wait for large bodies, and the count for calls includes their wait for the archive. `tercet status` shows the last minute's delays to a tenant with up to ten guests.

@@ -68,3 +68,12 @@ Twice a guest was lifted at over 80 bits. Its wait was waived, and one late step
 - `--overlap` cannot be the default. A program that guards a charge with a lock in its memory would charge twice. [Three other defaults](bugs/loose-ends-of-restores.md) were weighed.
 
 The projects of `tercet new` have both, and each has a test that is expected to fail.
+
+## Details
+
+[The manual](../docs/network.md#when-the-hosts-are-overloaded) leaves out these thresholds.
+
+- Under a steady load, a cut needs a queue that reaches 512 ms, or that lasts for 0.75 s without draining. A queue of under eight requests brings none. The results of a guest's calls count as work.
+- A guest that uses an eighth of its clock gets the extra 128 ms before any cut, if it has a late step while its load grows and it owes over 16 bits.
+- The gateway checks whether the limit may grow 2 s after a cut, and then less often, but at least every 16 s.
+- When a cut is lifted, the meter's own wait is dropped until its next charge, unless the guest owes over 90 bits.

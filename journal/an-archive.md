@@ -3,7 +3,7 @@
 ## The problem
 
 A backup is older than its guest's last call. A restored guest must guess whether, and under which key, it charged, and [no rule is safe](bugs/no-rule-keeps-every-timers-key.md).
-In a model on one replica, 0 of 2,964 restores charged wrongly when calls waited for a copy of the log, and 972 did when that copy was 60 ms behind. [archive.md](../docs/archive.md) says what was built.
+In a model on one replica, 0 of 2,964 restores charged wrongly when calls waited for a copy of the log, and 972 did when that copy was 60 ms behind. [archive.md](../docs/backups.md#the-archive) says what was built.
 
 ## Choices
 

@@ -133,3 +133,7 @@ Calls share the gateway's core thread and its descriptors, so one may have to wa
   Under a lower limit than the package's, a guest that has its share borrows places for clients, while over 3,000 of those are free.
 - While a second of a guest's allowance of bytes waits as results, its calls that end keep their places. Each place may hold some tens of KiB of a response.
 - Responses are read in an equal share for each tenant. The time for that does not keep clients' requests from being read.
+
+A planned move to another gateway repeats no call. If the old gateway is frozen, the new one first waits for it for up to 8 s.
+
+If the refusal of a repeat has a status that means "try later", the gateway tries again until the call's timeout.

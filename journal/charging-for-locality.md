@@ -121,3 +121,9 @@ until half a millisecond of real time has passed. Over 700 ms of virtual time wi
 The stopwatch comes from the runtime. The simulator's advances by a fixed step at each reading, so its runs stay reproducible.
 
 The kernels' 0.1 to 3% left ordinary code at 776 to 799 million instructions a virtual second, just under the 800 that was wanted. So the default became 832. The figures above were taken at 800.
+
+## What counts as an access
+
+A bulk operation or a call to the host accesses both ends of each range, and one line of each page between them.
+
+Code beyond the first 512 KiB of a translated module, which is some tens of thousands of instructions, can miss the cache too. There, an access is counted for entering a function, a long forward jump, a `br_table`, and the jumps that Go's compiler emits for a goto.

@@ -32,7 +32,7 @@ The roll from the last release ran under `tercet bench`, whose clients have few 
 
 ## The last check
 
-[The list of promises](../docs/promises.md#the-runs) has its runs. Three ran side by side, at a load average of 13 to 29 on 32 cores.
+[The list of promises](promises-that-0.2.0-weakened.md#the-runs-that-checked-020) has its runs. Three ran side by side, at a load average of 13 to 29 on 32 cores.
 
 - **Floods of a starved gateway were worse than in any earlier idle run**, and the cause is not traced. In one run both floods got no 503 at all, of 8,688 and 8,576 requests, and the first took a median of 14 s. The quiet guest's answers took 0.74 s at the median, and 4 tries in 10 timed out. Four lasting guests then owed 76 to 85 bits. The other run's floods were refused, and one of the two kept its bound. Start by comparing how many busy guests shared the gateway.
 - The four tries that failed `rotation-fails-nothing` all ended after 0.27 to 0.29 s on new connections, which fits their client's timeout of 0.3 s. That their guest's debt caused it is inferred.

@@ -69,3 +69,21 @@ a reply's place because a client can ask for thousands a second, and what a shif
 
 The close that answers a client's close, TLS alerts and the windows of an upload are not held. And a neighbour's upload still makes the thread read everybody's sockets between passes, which a pair of pings can see.
 The cure is to read only the uploading sockets then. That was [built later](attacking-again.md#uploads-woke-the-thread-for-everybody).
+
+## Details
+
+[The manual](../docs/architecture.md#the-gateways-threads) has the outline. One tick goes like this:
+
+1. Between ticks a client thread sleeps. The kernel's receive time says to which tick a request belongs.
+2. Just after the tick the thread reads its sockets, for at most an eighth of a tick, and hands the requests to the core thread. A busy thread starts early.
+3. The core thread waits up to 2 ms for that. It then sends the batches to the hosts, and packs logs for the archive.
+4. At the deadline the core thread reads the hosts' copies, votes, and hands the replies back. A client thread never sees a host's copy.
+5. The client thread writes each reply at its scheduled instant.
+
+The threads stay awake for 100 ms after a large transfer, and for 10 s after a request was passed on. The core thread also stays awake while a guest is being recovered or repaired, has a call open, or has no schedule.
+
+A new connection goes to the first thread that has under 384 and uses less than half a core, or else to the thread with the fewest. Any connection can serve any guest. When CPU is short, the core thread goes first.
+
+A request body of no stated length waits for its guest's bandwidth again each time that it has grown fourfold.
+
+Any cipher but AES-128-GCM, or TLS 1.2, costs a gateway about 1.3 µs more for each request.

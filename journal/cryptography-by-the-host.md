@@ -111,3 +111,16 @@ Replicas must agree, though their hosts may have different processors and versio
 | `wycheproof` | Every vector of [Project Wycheproof](https://github.com/C2SP/wycheproof) for these algorithms, given a checkout |
 | `languages.crypto` | Each SDK on a cluster, against Node, and against Go outside Tercet |
 | `sim.crypto`, `crypto_fuzzer` | A guest that signs among faults; damaged keys, and any arguments |
+
+What each operation costs a guest:
+
+| operation | µs of the guest's clock |
+| --- | --- |
+| A hash, an HMAC or AES-GCM, of 1,000 bytes | 3 to 5 |
+| Reading a key | 60 or more |
+| ECDSA: verify; sign | 110; 56 |
+| Ed25519: verify; sign | 170; 150 |
+| RSA of 2,048 bits: verify; sign | 85; 1,300 |
+| RSA of 4,096 bits: verify; sign | 280; 9,300 |
+
+Replicas agree across versions of OpenSSL because no call keeps state or draws randomness. So in Go, ECDSA ignores the random source. An Ed25519 key signs by its seed alone.

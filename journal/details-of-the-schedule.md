@@ -1,6 +1,6 @@
 # Details of the schedule, and their reasons
 
-[The schedule's page](../docs/schedule.md) and [that on gateways](../docs/gateway-isolation.md) leave these out.
+[The schedule's page](../docs/schedule.md) and [that on gateways](../docs/architecture.md#guests-that-share-a-gateway) leave these out.
 
 ## The deadline
 
@@ -44,7 +44,7 @@ These are not slips, because the hosts have no say in what is seen of them:
 - **A slow replica.** A seat's proposal speaks of how soon its host logs a batch, and not of how long the guest takes to run.
 - **A late median while the guest is given no time**, if that lasts until the median. To the guest all such inputs come at the end of that time, ahead of its timeouts.
 - **The guest's own backlog.** All replicas sample it at the same virtual times, and refusals begin and end on the schedule. So does the holding back of calls' results.
-- **A gateway that is late** in releasing what came in time. That is outside the bound, and no rung would help it. It also [gives back](../docs/gateway-threads.md)
+- **A gateway that is late** in releasing what came in time. That is outside the bound, and no rung would help it. It also [gives back](../docs/architecture.md#the-gateways-threads)
   the time by which it is late in sending a batch. But it cannot give back a tick that it has missed, so a starved gateway still costs its guests a few slips.
 - **429 and 504.** They follow the clients' arrivals and the guest's rung.
 - **Checkpoints, and the replacement of a slow seat.** The guest sees neither, unless it makes a step late.
@@ -101,3 +101,15 @@ frames have left. A large batch can still hold up a neighbour's on the link to a
 
 The gate is judged at the deadline itself, and a client thread then writes the reply at its place. A release waits only for the one callback that is running on that thread, and then runs to its end. That callback is a slice of somebody's bytes, or another guest's release. So a busy neighbour still shifts releases, by
 tens or hundreds of microseconds. The draw is noise that hides such a shift: it makes the channel slow, and does not close it.
+
+## The exact rules of holds, waits and bystanders
+
+These are the rules of 0.4.0. The manual had them until it was rewritten, and a tenant or operator needs none of them.
+
+- **A release** is at the start of the step, plus the deadline, the wait of the guest's rung, and its place in the tick.
+- **The longest hold.** If a guest owes the meter over 16 bits, a charged slip of up to 512 ms is held for 4 s at once.
+- **Lasting trouble.** If a charged slip follows a hold of 4 s within half a second, or comes with a quiet guest's next output, the guest keeps its rung. Every 4 s the gateway checks whether the second copies could do with two rungs less. Once they could, it drops the rung and the meter's own wait. That check can itself leak, so it is not made while the guest owes over 54 bits.
+- **The meter's wait.** A new gateway starts from the least wait for the guest's debt. Any deadline beyond 12 ms counts towards that wait. The end of an overload or of a lasting trouble drops the wait until the next charge. Neither of those two applies to a debt of over 90 bits.
+- **Deep debt with no bystanders.** A busy guest that waits 256 ms gets a deadline of at least 76 ms meanwhile.
+- **Long work.** Replicas give notice of a long computation at fixed times of the guest's clock. They do so from format 5 on.
+- **Bystanders.** A step is not judged until the quickest bystander has answered and a third of the deadline has passed. After a long wait the gateway allows half as long again, up to 64 ms, for the hosts' backlog.

@@ -201,7 +201,7 @@ The cluster was calm by then and the generators were not, so the fault is probab
 
 ### Losing the leaders' machine
 
-Ten guests of 64 MiB and two of 256 took 3,000 requests/s each. Each had its 300,000 replies and a [standby](../docs/standbys.md), but its history of older keys was nearly empty. The machine held both leaders, the gateway of 22 guests,
+Ten guests of 64 MiB and two of 256 took 3,000 requests/s each. Each had its 300,000 replies and a [standby](../docs/placement.md#four-replicas), but its history of older keys was nearly empty. The machine held both leaders, the gateway of 22 guests,
 and 65 seats, six of them of large guests. All were replaced within 3 s, and none of 19 million requests was refused or lost. Clients whose gateway had gone stalled for 1.1 s, and the slowest reply took 3.8 s.
 
 The new leader gave all 22 guests to a gateway that the old one had just emptied as starved. Some of their replies took over a second for the rest of the run. Of the 20 untouched guests that were slowed, 13 had their gateway on the new leader's machine.

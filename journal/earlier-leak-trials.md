@@ -91,9 +91,9 @@ Large bodies even show in TCP handshakes, which the kernel answers. So much of t
 These machines' traffic goes through tunnels that use their cores, and the sender's client uses the same path as the receiver's. A real network may show less.
 
 **The process adds to it.** A neighbour's replies are written in one run, and so can hold up the receiver's: 48,000 requests a second moved the median release by 0.17 ms. A neighbour also has some say in when a
-socket is read, which a client that pipelines can see. [gateway-isolation.md](../docs/gateway-isolation.md) lists these.
+socket is read, which a client that pipelines can see. [gateway-isolation.md](../docs/architecture.md#guests-that-share-a-gateway) lists these.
 
-**A hop adds no leak that we could see, and removes little.** On one set of machines `same-gateway-paced` got 7.2 bit/s through a hop, and 6.4 without. The hop's [allowance](../docs/passing-on.md) cannot hide what happens
+**A hop adds no leak that we could see, and removes little.** On one set of machines `same-gateway-paced` got 7.2 bit/s through a hop, and 6.4 without. The hop's [allowance](../docs/architecture.md#passing-requests-on) cannot hide what happens
 to a request before the first gateway has it. Small requests and pipelined pairs got far less through a hop, but we did not try those both ways on the same machines.
 
 **Two controls are weak.** One copy was decoded at 79% for `short-symbols` and at 77% for `reply-edge`, so their silence under the schedule proves less.
@@ -165,7 +165,7 @@ tercet leak --senders key                      # a key through one host: about 5
 benchmarks/leak/run --senders faults --out DIR # every injected fault, on local clusters of its own: 2 cluster-hours
 ```
 
-Each trial deploys a fresh [spy](../docs/payments.md) as the receiver. The sender sends random bits, interfering for a 1, and follows the receiver's
+Each trial deploys a fresh [spy](../guests/README.md#spy) as the receiver. The sender sends random bits, interfering for a 1, and follows the receiver's
 replica if that is moved. A cluster needs 6 hosts, and 9 for replicas to move. On separate machines, give `--address`, so that the spy's calls can reach the command.
 
 ### Senders that are guests

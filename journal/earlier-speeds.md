@@ -1,7 +1,37 @@
 # Earlier speeds
 
 [docs/performance.md](../docs/performance.md) has today's figures. These are the older ones, newest first. The number is distinct, correct replies per CPU-second of all the system's processes.
-Except in the first table, the bench pipelined its requests, which it now does only when asked, so these figures cannot be set beside today's.
+Except in the first two sections, the bench pipelined its requests, which it now does only when asked, so these figures cannot be set beside today's.
+
+## Release 0.2.0
+
+Here *this release* is 05a062f2 with one archiver, *the last release* 377a8be6 and *the first version* fb40a02, which have none. Runs of 15 s, alternately, on an AMD machine of 32 cores.
+Brackets mark a run in which the hypervisor took half a core or more. 0.3.0 [cost 3 to 5% more](what-format-5-costs.md).
+
+| replies per CPU-second | this release | the last release | the first version | this over the last | aim |
+| --- | --- | --- | --- | --- | --- |
+| `everyday` | 3,288; 3,458; 3,248 | 3,143; 3,187; 3,140 | 1,112; 1,151; 1,087 | **1.05** | 1.5 |
+| `uneven` | (6,428); 7,287; 7,602; 6,883; 7,663 | (6,316); (5,815); (7,364); 8,214; 8,233 | 3,561; 3,776; 3,671 | **0.91** | 1.35 |
+| `busy` | 13,884; (10,695); 12,973; 13,506; 13,503 | 15,662; (11,595); (13,337); 15,033; 14,401 | 9,049; 8,603; 8,794 | **0.90** | 1.25 |
+
+| ms | aim | p99 | the worst guest's p99 | the last release's p99 |
+| --- | --- | --- | --- | --- |
+| `everyday` | 25 | 22.0; 22.0; 22.0 | 22.9; 22.7; 28.0 | 22.0; 22.0; 21.8 |
+| `uneven` | 25 | (**308**); 22.5; 22.5; 23.4; 22.2 | (**761**); 24.8; 22.7; 27.4; 22.5 | (**4,131**); (**5,193**); (**29.7**); 22.2; 22.2 |
+| `busy` | 25 | 24.3; (**149**); 24.8; 23.2; 23.2 | 25.1; (**235**); 25.8; 25.1; 23.6 | **25.8**; (**100**); (**36.2**); **25.1**; **31.5** |
+
+Beside other systems, in runs of 8 s. Tercet ran on another virtual machine than the rest.
+
+|  | offered | served a second | per CPU-second | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Tercet | 1,000 | 991; 986; 1,003 | 3,856; 4,633; 4,163 | 17.3; 17.3; 17.3 | 21.6; 21.4; 21.6 |
+| PostgreSQL | 1,000 | 1,002; 1,004; 995 | 901; 881; 853 | 2.1; 2.1; 2.0 | 4.1; 3.9; 3.9 |
+| Redis | 1,000 | 984; 1,021; 983 | 2,438; 2,394; 2,321 | 1.8; 1.8; 1.8 | 3.6; 3.8; 3.8 |
+| etcd | 1,000 | 1,014; 992; 984 | 347; 357; 354 | 2.3; 2.2; 2.2 | 5.0; 4.7; 4.6 |
+| Tercet | 4,000 | 3,986; 3,991; 3,997 | 8,846; 11,127; 10,076 | 17.7; 17.5; 17.5 | 22.0; 21.8; 22.0 |
+| PostgreSQL | 4,000 | 3,266; 3,247; 3,199 | 530; 529; 523 | 1,205; 1,178; 1,374 | 2,492; 2,957; 2,743 |
+| Redis | 4,000 | 3,988; 3,998; 3,999 | 3,727; 3,602; 3,694 | 2.9; 2.8; 3.0 | 4.9; 4.7; 5.1 |
+| etcd | 4,000 | 3,953; 3,956; 4,008 | 784; 753; 770 | 3.2; 3.5; 3.6 | 8.4; 9.5; 9.5 |
 
 ## After the host's turn was rebuilt
 

@@ -29,3 +29,7 @@ That 4% was not traced. The likely cause is that Go's scheduler reads the clock 
 **A wrong guess.** Two of the old expected failures seemed to need only more time. But their C server made stdin non-blocking, and so spun on `accept` for ever. They need the signals.
 
 **Tests.** `upgrade_steps_test.cpp`, `test_go_jobs.py`, three tests of `test_servers.py` that were expected to fail, and the story `new-settings`.
+
+## Details
+
+How an upgrade is agreed: the controller tries the new module in a child process, and writes an order to etcd. Hosts load the module while the old program serves. Once two have it, the gateway puts the order into the guest's log, and the outcome is voted like a reply. The guest pays 7 µs of its clock for each 4 KiB of its memory, which is kept for undoing.

@@ -70,3 +70,11 @@ To see that the tests can fail, we planted five bugs.
 | `block` is counted | differential |
 | a changed table is not saved | unit |
 | a store across two pages marks only the first | unit |
+
+## Safe points
+
+A guest stops only at a *safe point*. There is one at each taken branch, call and return, before each 8 KiB of a bulk operation, and after each 1,000 instructions of straight code.
+
+When asked to stop at count *N*, the guest stops at the first safe point from *N* on. That is at most about 10,000 instructions later, or 200,000 after an operation on a table of the largest size, or 750,000 if every access touches a new page. A call to the host, a trap or an exit from *N* on takes effect only when the guest may run further.
+
+Safe points depend only on the program. So the state at *N* is the same, bit for bit, however often the guest was stopped, saved and restored on the way.

@@ -40,3 +40,7 @@ It saved 7 to 10% here. The shared disk was slow, so a sync often lasted into th
 all. And a loop that is blocked takes several frames in one go, which flatters the last row.
 
 Workers are still woken sparingly. A turn's jobs go to one thread, and a second joins only when a job has waited 250 us.
+
+## The present thresholds
+
+An idle loop runs the log's syncs and guests' code itself, unless they are likely to take 2.5 ms together. After 1 ms of guests' code, waiting jobs go to workers. If one job keeps the thread for 4 ms, another thread takes the loop over.

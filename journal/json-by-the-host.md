@@ -33,3 +33,7 @@ Values are Node's on the same texts. Every error is QuickJS's own. The test take
 
 `jwt-caps-go-at-sixty-a-second` builds with a plain `go build`, and still fails. A `//go:linkname` that defines `rsa.VerifyPKCS1v15` again is refused by the linker, and `go.mod` cannot set a flag.
 A function of the SDK's own would pass the script once its guest was rewritten, but no library for tokens would call it. The host could recognise Go's functions by their names, but would then run other code than it was given.
+
+## Details
+
+`json_scan` costs a guest 300 instructions beyond an ordinary call to the host, with 4 for each byte and 30 for each token.

@@ -1,6 +1,6 @@
 # Keeping a host's snapshots sound
 
-These are the rules behind [the manual's promise on rot](../docs/formats.md#rot), each with its reason.
+These are the rules behind [the manual's promise on rot](../docs/formats.md#corruption), each with its reason.
 
 ## Writing and fetching
 

@@ -59,7 +59,7 @@ The manual had these until release 0.2.0, and now gives only what a user needs.
 
 ### What each language cost, before release 0.2.0
 
-Each of these is the ledger of payments.md, so `tercet bench` checks every reply. Those in Go, Rust and SQLite ignore `work`, `SCRATCH_MIB` and `MAY_CRASH`, and leave the finer points of malformed bodies to their JSON readers.
+Each of these is [the payments ledger](../guests/payments/README.md), so `tercet bench` checks every reply. Those in Go, Rust and SQLite ignore `work`, `SCRATCH_MIB` and `MAY_CRASH`, and leave the finer points of malformed bodies to their JSON readers.
 
 Those in Go, Rust and JavaScript make one transaction on the store for each request. They have the same keys, so each can be upgraded to another. A value is decimal numbers with commas between.
 

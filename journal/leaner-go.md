@@ -30,3 +30,7 @@ A collection held requests up for 6.9 million, and marking is only 3 of those. T
 
 3,000 a second fit the clock, at 58% of it. But on an idle machine a host takes 290 µs for those 161,000 instructions, or 1.8 ns each, where the clock allows 1.2. The profile of what is left is flat.
 We guessed that replicas shared a core's two threads. With 16 cores for each cluster in place of 5, a host took 287 to 299 µs against 316. [languages.md](../docs/languages.md#what-each-costs) has the runs.
+
+## Details
+
+With the overlay, a `json.Decoder` asks its reader for 256 KiB at first. `GOEXPERIMENT=jsonv2` turns the overlay's changes to JSON off.

@@ -64,3 +64,12 @@ Over two minutes the last three served only 600 to 1,100 a second, with no diver
 Offered 37,000 and 55,000 a second, Rust and SQLite served 17,500 and 16,600. The other four did not finish that run.
 
 Interpreted, for two minutes: Rust and SQLite served 5,000 at a p99 of 29.7 and 29.4 ms, JavaScript 1,400 at 94, and Hono 800 at 77, on 680 mips. Both ledgers in Go fell behind.
+
+## How it works
+
+`src/guest/compiler` uses Xbyak to emit a fixed template for each instruction of the translated module. The code shares the interpreter's frames, globals and tables.
+
+A template covers only the case that has no extra charge. It hands a trap, a call to the host, a subnormal float, a NaN or a stop to the interpreter.
+A memory access needs only one comparison, because one byte for each line says whether the line is in bounds, in [the modelled cache](../docs/instruction-clock.md#cache-misses) and writable.
+
+The tests `spec.machine-code`, `differential`, `unit.compiler`, `machine-code.replica` and `cluster.machine_code` compare the two engines, down to their snapshots.

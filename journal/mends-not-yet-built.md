@@ -1,6 +1,6 @@
 # Mends that are designed and not built
 
-These are for open bugs of [the README](../README.md#known-issues). Each is only reasoned. [Upgrades](work-that-an-upgrade-cannot-see.md) and [full stores](the-last-room.md) have their own entries.
+These are for open bugs among [the known issues](../docs/known-issues.md). Each is only reasoned. [Upgrades](work-that-an-upgrade-cannot-see.md) and [full stores](the-last-room.md) have their own entries.
 
 | bug | design |
 | --- | --- |

@@ -30,3 +30,9 @@ One guest with the default limits took ordinary keys at about 28,000 a second un
 A backup and a restore took 13 s together, and gave the same three answers. `tercet upgrade --key-lifetime` took 0.6 s, and new keys worked at once. That was one run, on a busy machine.
 
 The simulator's story is `tokens-and-full-keys`. The receiver of `tercet leak` was our only load on a guest with ordinary keys, and now sends UUIDv7s.
+
+## Details
+
+A full guest takes a quarter more keys, up to 524,288, from addresses that have lately brought a gateway under 1/64 of its room.
+
+A 202 would hide the refusal of a key. So a request with `Prefer: respond-async` waits for its reply if its key is ordinary and the guest's room is 90% full, or if its key is a UUIDv7 that is over a minute from the guest's wall clock.

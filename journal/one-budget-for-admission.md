@@ -15,7 +15,7 @@ The acquirer in Go, at 300 a second on four busy cores, finished 2,211 of 14,351
 | A window of untaken requests, and a line at the gateway | Dropped on paper. It needs a new message, and exceptions for pauses, upgrades and 202s. |
 | Learn the hosts' capacity only from late steps | Dropped on paper, at 13 bits a probe. It came back for guests in debt. |
 | Count the bucket in instructions | Dropped on paper. A guest with work in the background would be starved by it. |
-| One bucket of requests, with the least of three rates | Chosen. [The manual](../docs/overload.md) has the rule. |
+| One bucket of requests, with the least of three rates | Chosen. [The manual](../docs/network.md#overload) has the rule. |
 
 `BacklogJudge` remains as a sign that feeds it. The parts that guard a gateway's own CPU, and the request brake, were not merged.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Every machine had the same kind of certificate, etcd took it, and each held the operator's token. So whoever broke out of the interpreter on one host could read every guest's
-secrets, rewrite placement, and speak for any node. [What a host may do](../docs/identity.md) describes the result.
+secrets, rewrite placement, and speak for any node. [What a host may do](../docs/access.md#what-a-host-may-do) describes the result.
 
 ## Keeping hosts out of etcd
 

@@ -73,3 +73,15 @@ Nodes are split evenly and never merged, so keys that come in order leave pages 
 Killing processes leaves the page cache, so the ledger of `tests/sqlite` was also run on four virtual machines whose loss of power drops unsynced writes.
 While 16 clients paid, it was upgraded and crashed in both ways, and then all four machines lost their power together, three times. Its backup was restored on a fresh cluster, which lost its power as soon as `tercet restore` had returned.
 `PRAGMA integrity_check` passed after the upgrade and the crashes, after the three losses, and after the restore. Each of the 30,998 payments was there exactly once.
+
+## Details
+
+The host does the store's work, and charges it to [the guest's clock](../docs/guest-interface.md#time).
+
+| | instructions, with 1,000 keys | with 1,000,000 |
+| --- | --- | --- |
+| A read | 4,200 | 5,500 |
+| A commit that gives one key a value of the same length | 8,800 | 10,100 |
+| A commit that adds one key | 10,000 | 11,300 |
+
+A read costs about 220 more for each write that its transaction has made. A commit cannot be interrupted, so the largest ones keep other guests off a host's thread for 3 to 5 ms, or for 13 ms if the store's file was crafted for that.

@@ -5,7 +5,7 @@
 
 ## The rule
 
-- Any two guests share at most one host, at every instant. A replica under construction counts, and so do [a standby and a reserve](../docs/standbys.md).
+- Any two guests share at most one host, at every instant. A replica under construction counts, and so do [a standby and a reserve](../docs/placement.md#four-replicas).
 - A guest's three seats are on three machines, if the cluster's hosts are on three or more. Hosts that are down
   count as part of the cluster until `tercet forget` removes them. When a cluster grows to three machines, seats move
   by themselves.
@@ -15,7 +15,7 @@
 
 Within the rule, hosts are chosen that keep tenants apart, and of those the emptiest: by the fullest of their budgets, plus their guests' measured requests
 a second. For a tenant's new guest, the lot decides between hosts that differ by up to two replicas, or only between equals once no host has over two free slots.
-Those [draws are rationed](../docs/tenant-budgets.md). A warm host comes after the others. A host that was accused in the last minute is chosen last. If no hosts will do, up to three other replicas are
+Those [draws are rationed](../docs/quotas.md#budgets-for-timing). A warm host comes after the others. A host that was accused in the last minute is chosen last. If no hosts will do, up to three other replicas are
 moved to make room, with no pause. If that fails too, the start is refused with the limit that it hit:
 
 ```
@@ -52,7 +52,7 @@ A host with no zone shares one with no other. To give a running cluster zones, i
 | A seat that is down, slow or drained | Goes to a zone that its guest does not use, if a sound host there has room. Otherwise two seats share a zone. |
 | Any other move | Never leaves a guest in fewer zones. |
 | Two seats in one zone | One moves as soon as a third zone has room, with no pause. The cluster makes at most five such moves a second. |
-| A fourth seat | Shares a zone with another unless there is a fourth zone. The two [count as one](../docs/standbys.md). |
+| A fourth seat | Shares a zone with another unless there is a fourth zone. The two [count as one](../docs/placement.md#four-replicas). |
 
 ## Keeping tenants apart
 
@@ -131,7 +131,7 @@ The times were taken on a busy machine.
 ## When a seat is replaced
 
 The gateway reports on each seat. The controller adds a **learner**, the gateway builds it, and the controller swaps the
-two when the gateway asks. A guest that has [a standby](../docs/standbys.md) gets that as its learner. One bad seat of four is [retired](../docs/standbys.md) instead.
+two when the gateway asks. A guest that has [a standby](../docs/placement.md#four-replicas) gets that as its learner. One bad seat of four is [retired](../docs/placement.md#four-replicas) instead.
 
 | the seat is | a learner is added |
 | --- | --- |
@@ -142,7 +142,7 @@ two when the gateway asks. A guest that has [a standby](../docs/standbys.md) get
 | slow | after 50 ms more; or 1 s, if two seats are slow, or its gateway alone finds three machines slow. At most 10 a second after a burst of 16, and once a second for one guest. Not if all three seats are slow |
 | on a host whose disk hangs | 1.5 s after the host has said so; or 250 ms, if two seats' disks hang or the guest is paused. Not if all three hang |
 | on a draining host | at the same rate as for slow ones |
-| late: it [often missed a deadline that its peers met](../docs/schedule.md), or it alone has lost its place three times within two minutes | if its tenant has [a draw](../docs/tenant-budgets.md) left, and a host has room. The guest sees nothing of it. `tercet status` shows `h2(late)` |
+| late: it [often missed a deadline that its peers met](../docs/schedule.md), or it alone has lost its place three times within two minutes | if its tenant has [a draw](../docs/quotas.md#budgets-for-timing) left, and a host has room. The guest sees nothing of it. `tercet status` shows `h2(late)` |
 
 **One short stall is no reason to change hosts.** A seat is slow once it is 150 ms behind, which one lost packet does. Its learner is built at once, but the gateway asks for the swap only when the seat is 1.6 s behind, or has been slow
 for 3 s. Stalls in close succession add up. If the seat keeps up again before that, or was down and is back before its learner is ready, the learner is given up 1.5 s later, or at once if the gateway that reported the seat has since been replaced. [The journal](short-stalls-and-late-seats.md) says why.
@@ -319,9 +319,9 @@ placement, for `tercet plan` and for the code that allocates.
 | What its memory and files held before a [crash or an upgrade](../docs/upgrades.md) that may be undone | as much as those two | 268 MiB |
 | The files' index | 64 KiB for each of `--data-mib` | 8 MiB |
 | The keys' indexes | 64 bytes for each reply, and 9 for each fingerprint | 61 MiB |
-| The translated module | measured when it is deployed | under 1 MiB in C, and [75 MiB for a large one in Go](../docs/large-modules.md) |
+| The translated module | measured when it is deployed | under 1 MiB in C, and [75 MiB for a large one in Go](../docs/quotas.md#large-modules) |
 | Log, outputs and stacks | | 32 MiB |
-| The caches of [files or keys on disk](../docs/large-ledgers.md), which count against a budget of disk too | 288 MiB | none |
+| The caches of [files or keys on disk](../docs/store.md#a-ledger-larger-than-memory), which count against a budget of disk too | 288 MiB | none |
 
 So a default guest counts for 1,597 MiB, and one with `--memory-mib 2 --data-mib 1 --key-limit 1000 --key-history 1000` for 74. With their memories and replies full, and no files or fingerprints, under 1 MB replies,
 those two took at most [664 and 42 MiB](what-a-replica-takes.md). A replica that is far behind, or whose disk cannot keep up, holds more log and
@@ -352,9 +352,9 @@ Values are JSON with a `format` number, but for modules and guests' settings. On
 | `state/controllers/ID` | where each controller listens | everybody |
 | `state/drains/ID`, `state/tenants/NAME`, `state/quotas/NAME`, `state/shares/NAME`, `state/held/NAME`, `state/modules/HASH` | drains, tokens' hashes, quotas, tenants' free shares and draws, stopped guests' names, modules' sizes | controllers |
 | `state/revoked/ID` | the nodes that are shut out | everybody |
-| `state/books/BOOK`, `actions/BOOK/PAGE/NN` | [the history](../docs/history.md): how many entries each book has had, and those that it keeps | controllers; nobody |
-| `state/rebuilding` | there for ten minutes after [`tercet rebuild`](../docs/rebuild.md) | a host whose disk id etcd lacks |
-| `state/routes/all-listed` | there once no guest [awaits a rebuild](../docs/rebuild.md), so that an unknown one gets 404 | controllers, gateways |
+| `state/books/BOOK`, `actions/BOOK/PAGE/NN` | [the history](../docs/access.md#who-did-what): how many entries each book has had, and those that it keeps | controllers; nobody |
+| `state/rebuilding` | there for ten minutes after [`tercet rebuild`](../docs/backups.md#rebuilding-without-etcd) | a host whose disk id etcd lacks |
+| `state/routes/all-listed` | there once no guest [awaits a rebuild](../docs/backups.md#rebuilding-without-etcd), so that an unknown one gets 404 | controllers, gateways |
 | `state/routes/leader` | which of them leads | controllers |
 | `state/routes/gateways/ID`, `state/routes/guests/NAME` | gateways; each guest's seats and epoch | controllers, gateways |
 | `state/routes/specs/NAME` | each guest's settings, in binary | controllers, gateways |
@@ -470,3 +470,18 @@ The default is 200. Give all hosts of a machine the same, and no more than its n
 
 The total counts 8 for each urgent transfer of the machine, and 1 for each other. Hosts learn it from the leading controller. No transfer gets under 8 MiB/s, so with very many at once the budget is exceeded.
 Each part of 128 KiB is paced by itself, so a log's frame or sync finds little in its way.
+
+## Further rules of 0.4.0
+
+Where these differ from the sections above, these hold.
+
+- The cluster runs as many repairs at once as it has live hosts, and at least 96. While gateways' heartbeats are late, it runs a sixth as many, so that a large loss does not overload the survivors.
+- A fourth replica gives up its slot if another guest's repair needs it. One that nobody asked for also gives way to the operator's new guest. If its guest has the default limits, it gives way to a new guest of the same tenant too, or of a tenant that will still have fewer guests.
+- A guest gets a fourth replica as a precaution after it has lost a seat, or while it is in debt. This replica is built a minute after the first trouble, or at once after a second loss. It counts against no quota, and needs a host that still has a free slot afterwards. If the guest is stopped, its tenant's next guest gets the rest of the hour. A guest that was placed with `--on` gets none for a debt.
+- A planned move of a guest, after `tercet move` or SIGTERM, first gives open requests half a second to finish. The old gateway then fetches the remaining replies from the new one. New requests wait, and follow the guest.
+- Two seats in one zone are moved apart at up to 40 guests a second.
+- When a default guest's keys go to disk, the extra memory that it counts for moves no replica, and never keeps that guest from a replacement.
+- A learner that stalls has 2 s while its guest still serves.
+- A gateway follows a *directory* of every guest's settings and owner, and the whole records of its own guests alone. So a repair costs the other gateways nothing. The leader writes both as copies, in the same transaction as the record, and writes again any that is damaged. While a cluster is in format 5, each gateway follows every record. `src/cluster/records/keys.h` lists the keys.
+- A host's claim that a guest has a newer gateway counts only if a second host says so too, or the guest has not served for 3 s. Its claim to have a later replica than etcd knows of counts only if it shows the controllers' seal on that replica's settings.
+- A tenant's free shares are kept in etcd until they are paid off. Of its ration for replacing late replicas, one guest can spend only as much as a tenant with one guest has.

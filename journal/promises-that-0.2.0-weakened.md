@@ -22,7 +22,7 @@ An outside reading of 7e8ce1c3 listed the promises that had been weakened since 
 | K117 | Unfinished work keeps its keys in a restore | True of a continuation. For a fork it is a known issue. |
 | K118 | A crash costs a server only that request | A known issue (K46), and no limit |
 | K119 | Overloaded hosts answer in 150 ms | Not restored: the 280 ms stand. The waits of seconds are known issues (K97). |
-| K120 | A list in fixed words | [promises.md](../docs/promises.md) has fixed ids and words again. "Never a right answer" is B23, and "never from two" B21. Guarantee 9 again says that no stale ledger serves. |
+| K120 | A list in fixed words | [promises.md](../tests/promises/PROMISES.md) has fixed ids and words again. "Never a right answer" is B23, and "never from two" B21. Guarantee 9 again says that no stale ledger serves. |
 | K121 | Four trades | Not restored. Each is by design, and in the changelog. `--overlap` is no longer on in new projects. |
 | K122 | SECURITY.md | It has its figures again, and tells of K62. Archivers are still trusted, and an operator can still turn machine code on. |
 
@@ -54,3 +54,19 @@ An outside reading of 7e8ce1c3 listed the promises that had been weakened since 
 | C22 | Room for a lost zone | 38% is the figure for 600 hosts. The advice stays at 45%, whose source was not found. |
 | C23 | A tenant's states | It also sees `quarantined`, as the code has it. |
 | C24 | A backup's password | The first line, as the code has it |
+
+## The runs that checked 0.2.0
+
+In these four runs of 0.2.0 no input was lost or doubled, and no guest's reply was wrong, though the known issues have cases of each. Three of the runs broke other rules. Each was `tests/promises/run.py --long --timed`, and the first three ran side by side, on ten or eleven cores each. The roll had five, on a busy machine.
+
+| run | seed | requests | longest pause | rules that failed |
+| --- | --- | --- | --- | --- |
+| Every kind of failure | 324892901 | 3,681,653 | 1.65 s | `quiet-hardly-waits`, `sheds`, `comes-down` and `rotation-fails-nothing`, all during or after floods of a gateway that had 5% of a core |
+| The same | 679780130 | 3,520,916 | 1.89 s | `quiet-hardly-waits`. Also `nothing-forgiven`, by a mistake in that rule: corrected, it passes on this record |
+| `--commerce`: each command against each failure | 594413560 | 300,207 |  | `documented-answer`: a gateway that was frozen during a restore answered 404 as it woke |
+| `--roll-from` the last release | 177015292 | 208,110 | 0.87 s | None |
+
+The first two lack the release's last two changes, which are a few lines on a held guest's clock and on stopping a stranded guest. With those, the short `--timed` run passed: 99,986 requests, and all 164 forgeries caught. The other tests below are part of `make test`, with its optional suites.
+
+On 0.2.0, of 100,000 fresh seeds of [the simulator](../docs/architecture.md#the-simulator), from 94000000 on, 99,999 pass. The other left a guest paused, which is mended. 3,000 more pass with archivers.
+With `--large`, which gives four replicas where there is room, 99,999 of 100,000 pass. Seed 96034089, with `--zones`, built one more replica than its story allows, which is mended too.

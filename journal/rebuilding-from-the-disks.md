@@ -2,7 +2,7 @@
 
 After [an old etcd](an-old-etcd.md) the disks held each guest's settings, seats and epoch, and it looked as if a rebuild had only to copy the newest of them back.
 But a host knows only what it heard from etcd. Three seats that were replaced one by one, unheard, agree with each other on a whole, stale ledger. If the
-current seats are away during the rebuild, nothing gives them away. [rebuild.md](../docs/rebuild.md) has the design. These options were weighed on paper, and only the last was built.
+current seats are away during the rebuild, nothing gives them away. [rebuild.md](../docs/backups.md#rebuilding-without-etcd) has the design. These options were weighed on paper, and only the last was built.
 
 | option | verdict |
 | --- | --- |

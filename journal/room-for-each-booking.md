@@ -25,3 +25,13 @@ That story's guest at first failed 3 seeds of 40 by its own fault: it kept the s
 `BooksEveryChargeThatLeftThoughNewWorkWouldUseUpTheRoom` now makes one payment first, so that its 200 calls are still open together.
 
 **What is left** is in [the manual](../docs/store.md#a-full-store): the host cannot know that a booking will be far larger than those before it, or that a commit after a sleep is one.
+
+## Details
+
+The reserve as it stands in format 6. Each open call other than GET and HEAD adds 4 KiB to it, plus twice the mean size of the commits that followed recent results.
+
+| as the room shrinks to | then |
+| --- | --- |
+| The open calls' room and the margin | New requests wait for those calls' results. Until a program's first result, they wait as if each of up to 512 calls needed 128 KiB. |
+| The open calls' room and half the margin | Only a program that owes may commit more, until those calls have ended. Other commits fail as *full*, writes to files with `ENOSPC`, and further calls are refused. |
+| The margin | The store is *full*. Requests may still read, write and delete. No call leaves, but for GET and HEAD. |

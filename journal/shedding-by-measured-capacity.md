@@ -22,7 +22,7 @@ The cluster's deadline followed the queue up to 76 ms, and stayed there. At 9,00
    We dropped this line on paper. At one slip in 20 s the list says too little, and what tells a stall from an overload, whether work gets done meanwhile, is not in it.
 2. **Measure in private, and pay a slip for each decision.** The gateway sees every report. While a queue of saved entries stands, what the hosts finish is their capacity, and one cut reaches it. The price is ten more sizes, or 9 bits of burst.
 
-We took the second. [The manual](../docs/overload.md) has the rule.
+We took the second. [The manual](../docs/network.md#overload) has the rule.
 
 ## What we tried of it
 

@@ -17,7 +17,7 @@ a minute if need be. The second must be left within a second, or the guest's pau
 3. **Processor time given to the replica.** It needs no idea of what the work should cost, and the kernel can tell it in the middle of a job.
 
 We built only 3. A quarter of a core keeps a replica alive. `CatchUpMonitor` is now the only judge, and the controller's limits and back-offs are gone.
-The rule of 1 s of silence stayed, because silence now does mean a lost host. [The protocol](../docs/protocol.md#how-a-replica-comes-to-count) has the whole rule.
+The rule of 1 s of silence stayed, because silence now does mean a lost host. [The protocol](../docs/protocol.md#how-a-replica-joins) has the whole rule.
 
 Work alone would keep a replica that can never catch up, so past its first target it must gain on the guest. And it would throw away 20 s of replay for a hiccup
 of one, so the time that a replica may hold in hand grows with the work that would be lost.

@@ -74,6 +74,8 @@ A handler that works on after its reply should send `Connection: close`, or the 
 A server has *taken* a request when it first reads or peeks at it. It may accept the connection earlier, and answer other requests in between.
 If it crashes, and has emitted no reply or call since it last took a request, that request is undone and gets 500.
 
+When a concurrent server crashes:
+
 | the server | then |
 | --- | --- |
 | accepts B, reads B, crashes | It goes back to before B came, and never sees that connection. |
@@ -105,3 +107,11 @@ going back would leave it with over 6 MiB of unread requests, it too is held or 
 | writing a reply | 1 for each 2 bytes, and 60 for each line feed |
 
 What the sockets hold is part of each savepoint, and the guest pays for copying it.
+
+When a concurrent server crashes:
+
+| the server | then |
+| --- | --- |
+| reads request B, and crashes | B is undone. |
+| reads B, answers an earlier request A, and crashes | B is undone, and the server answers A again. |
+| reads B, answers A, waits, and crashes | A's reply has left, so nothing is undone. The guest halts, or restarts if it has `--restart-on-crash`. |

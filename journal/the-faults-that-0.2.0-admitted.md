@@ -108,6 +108,6 @@ Many that are listed are mended in part. The README's line says what is left, an
 | K100 | Requests failed in a rotation | Listed under [crashes and hangs](../README.md#crashes-and-hangs) |
 | K101 | Large bodies delay neighbours | Listed under [the rest](../README.md#the-rest) |
 | K102 | Healthy replicas are replaced | Listed under [slow replies and pauses](../README.md#slow-replies-and-pauses) |
-| K103 | The README denied losses | [Fixed](../README.md#known-issues) |
-| K104 | Open bugs lack tests | Listed [above them all](../README.md#known-issues) |
+| K103 | The README denied losses | [Fixed](../docs/known-issues.md) |
+| K104 | Open bugs lack tests | Listed [above them all](../docs/known-issues.md) |
 | K105 | systemd and Grafana are untried | Listed under [the rest](../README.md#the-rest) |

@@ -75,3 +75,10 @@ After the loss of one machine a tenant's start took 4.1 s at the median, against
 
 The three scripts passed, side by side on 8, 8 and 16 cores. `own-modules-stretch-a-failover` had a longest pause of 1.5 s. On four busy cores it fails, and so does its control with one shared module.
 `zone-loss-sets-off-an-avalanche` made 341 changes of gateway, where about 340 were needed. `status-deposes-the-leader` caused no election.
+
+## 20,000 guests on separate machines: the question, written before the run
+
+One machine has too little memory for 20,000 ledgers, and its leader shares cores with 600 hosts. With a machine of its own and [quicker JSON](a-lost-zone-at-full-size.md), does the leader take under one core at 2,000 starts a minute, and a start under a second at p99?
+
+**No.** Thirty deployments at a time had started only 14,874 guests after 330 s, when our own limit ended the run. The leader took 1.5 to 2.6 cores meanwhile, less as it slowed down, and a whole core just after the deployments had stopped. Hosts, gateways and etcd had time to spare.
+So starts were never timed at 20,000. We have no profile either, since the script for it was left out of the copy. It cost 37 core-hours.

@@ -1,7 +1,7 @@
 # The protocol, in detail
 
 [The manual](../docs/protocol.md) has the invariants and the main paths. This entry keeps the rarer cases, the thresholds, and the reason for each.
-`src/protocol/core/limits.h` has the present bounds, and admission has [its own page](../docs/overload.md).
+`src/protocol/core/limits.h` has the present bounds, and admission has [its own page](../docs/network.md#overload).
 
 ## One request
 
@@ -15,7 +15,7 @@ With the default tick of 8 ms, no `delay` and a deadline of 12 ms, and with both
 | about 1 to 5 | Passes the reply at its second identical copy, and holds it. | Once the entry is synced and run, sends the reply and says that the step from 0 to 8 is complete. With that goes a new offer. |
 | 12, plus the guest's place in the tick | Releases the reply, if two seats have completed the step. A client that asked for a 202 gets that now, if two seats have synced. | |
 
-A guest's *place in the tick* is [drawn for each step](../docs/gateway-isolation.md), and is at most 2 ms.
+A guest's *place in the tick* is [drawn for each step](../docs/architecture.md#guests-that-share-a-gateway), and is at most 2 ms.
 
 With `--release at-once` the gateway holds nothing. The seats keep the reply until the end of its step, 8, and the gateway releases it when the second identical copy arrives.
 A 202 leaves on the gateway's next tick, at 16.
@@ -25,7 +25,7 @@ A 202 leaves on the gateway's next tick, at 16.
 How far a seat is *behind* is how long ago the batch was sealed, or how long its oldest unsynced entry has waited, if that is longer. How far its replica has run does not matter:
 a guest could otherwise make its own seats late by computing, and read real time off the median.
 
-A seat that is at most `grace` behind proposes the anchor. One that is further behind proposes the anchor plus that lag, rounded up to a grid that is about as coarse
+A seat that is at most `grace` behind, or 2 s more for a guest on a schedule, proposes the anchor. One that is further behind proposes the anchor plus that lag, rounded up to a grid that is about as coarse
 as the lag, and 320 ms at most. So a late median is one of few values. When two proposals differ, the batch waits for the third. While any
 seat is down, nothing is decided. There are two ways to propose.
 
@@ -51,7 +51,7 @@ The code is in `src/protocol/meters/parking_watch.h`.
 
 ### When inputs are sealed
 
-On the first tick after [the kernel received them](../docs/gateway-isolation.md), whatever the hosts have said. On schedule, a reply so takes 10 to 20 ms, and 15 on average.
+On the first tick after [the kernel received them](../docs/architecture.md#guests-that-share-a-gateway), whatever the hosts have said. On schedule, a reply so takes 10 to 20 ms, and 15 on average.
 With `--release at-once` it takes 8 to 17.
 
 One frame on a link carries this for every guest that the gateway and the host share. A guest that
@@ -94,7 +94,7 @@ A broken host can report any work. So the gateway also times for how long one re
 - If that learner was a standby that had caught up, it has 3.25 s, a second for every 8 MB of program, and four times that longest work.
 - A standby has four times a learner's full time, and is replaced 10 s later.
 
-A paused guest seldom waits that long, since after half a second [a reserve races its learner](../docs/standbys.md).
+A paused guest seldom waits that long, since after half a second [a reserve races its learner](../docs/placement.md#four-replicas).
 
 A host relies on no promise on its disk, for the disk may be an old one. After a restart it serves
 nothing until etcd has told it its epochs. etcd may be an old one too, so the host compares the two, and does not
@@ -109,7 +109,7 @@ of its own. No seat is admitted without that entry, so nothing counts as saved u
 whole adopted log. Seats repeat the proposals on their disks, so an undecided batch gets the median that
 it would have had.
 
-With [four seats](../docs/standbys.md) the rule is the same for each pair that could have saved an entry: one of the two is intact, or both have answered and one is whole. `SeatModel.*` checks it in every state of a small model.
+With [four seats](../docs/placement.md#four-replicas) the rule is the same for each pair that could have saved an entry: one of the two is intact, or both have answered and one is whole. `SeatModel.*` checks it in every state of a small model.
 
 A forced recovery passes over a log whose host says that its snapshot is lost, if no other snapshot reaches it and another seat can go on.
 
@@ -178,13 +178,13 @@ adopts for the rest: results that are logged, but not yet delivered. The code is
 
 1. The gateway reports a seat as slow (150 ms behind the second-fastest, and by more than a quarter of the time that the work took that one) or down (its host refuses a link, or
    it is 2 s behind). The controller adds a learner in etcd.
-2. The learner is admitted as above, but does not propose. If the guest has [a standby](../docs/standbys.md), that is the learner.
+2. The learner is admitted as above, but does not propose. If the guest has [a standby](../docs/placement.md#four-replicas), that is the learner.
 3. The gateway now requires two of the old seats *and* two of the new, for everything. When the new
-   majority has the whole log as it stood, and both have [notice of the swap](../docs/rebuild.md) on disk, the gateway asks for it.
+   majority has the whole log as it stood, and both have [notice of the swap](../docs/backups.md#rebuilding-without-etcd) on disk, the gateway asks for it.
    For a seat that is only slow, it first [gives the stall time to pass](../docs/placement.md).
 4. The controller records it, provided that the assignment has not changed since.
 
-A [fourth seat](../docs/standbys.md) comes and goes by the same steps, with no leaver or no learner, and so does a change of its zone mates.
+A [fourth seat](../docs/placement.md#four-replicas) comes and goes by the same steps, with no leaver or no learner, and so does a change of its zone mates.
 
 A gateway that dies at any point leaves a log that whichever seats etcd names can recover.
 Sealing and deciding go on throughout, so the guest sees nothing of it. The leaver may hear of the swap
@@ -221,7 +221,7 @@ an idle guest. The fingerprints of old idempotency keys are reread every 64. An 
 
 ## Back-pressure
 
-[A budget](../docs/overload.md) keeps an overload away from these bounds. They go by the second-fastest replica, never by the slowest. A guest is *congested*, and its gateway refuses new inputs with 503, for these causes:
+[A budget](../docs/network.md#overload) keeps an overload away from these bounds. They go by the second-fastest replica, never by the slowest. A guest is *congested*, and its gateway refuses new inputs with 503, for these causes:
 
 | cause | refusals begin and end |
 | --- | --- |
@@ -235,7 +235,7 @@ make a backlog that only this result can end. So a backlog holds results back on
 With `--release at-once` there is no ladder, and refusals follow these causes from moment to moment.
 
 A laggard is sent at most 8 MiB more than it has run, and is down, even within the 2 s, once it
-needs log that the gateway has dropped: that is kept for it up to 48 MiB, or up to the size of the snapshot, but 256 MiB at most. What is cut while a seat is down is kept apart, by the gateway and by the other seats, up to 192 MiB of batches and 12 MiB of other entries, in case no snapshot is left. A replica waits while
+needs log that the gateway has dropped: that is kept for it up to 48 MiB, or up to the size of the snapshot, but 256 MiB at most. What is cut while a seat is down is kept apart, by the gateway and by the other seats, up to 192 MiB of batches and 12 MiB of other entries, in case no snapshot is left. Beyond that the recovery must be forced, and the gateway seals its undelivered requests again. A replica waits while
 several snapshots, larger together than its memory limit, wait for its disk. Of snapshots that wait for an agreement a host holds three, and folds any other into the next.
 The gateway puts at most one checkpoint behind a batch that is undecided, since each would hold all the inputs that wait. The bounds are in
 `src/protocol/core/limits.h`.

@@ -72,7 +72,7 @@ The last four runs had that mend without the rule on 76 ms. The committed one ha
 
 ## The figures
 
-The measurements are in `benchmarks/fleet/measurements` of 05a062f2. The load and the faults were those of [the fleet's page](../docs/fleet.md), with 21 archivers. The leaders' machine was destroyed after the load.
+The measurements are in `benchmarks/fleet/measurements` of 05a062f2. The load and the faults were those of [the fleet's page](../docs/performance.md#the-fleet), with 21 archivers. The leaders' machine was destroyed after the load.
 
 | aim | result | |
 | --- | --- | --- |

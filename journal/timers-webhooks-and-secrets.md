@@ -21,3 +21,11 @@ The store alone says what is to be sent: an entry is put off past its attempt's 
 **Secrets** are a third kind of the `GuestSecret` that client certificates use. A replay after a crash must read the values that the first run read, so they are among the savepoint's settings.
 
 `tests/unit/guest/replica/agenda_test.cpp`, `tests/cluster/test_timers_and_secrets.py`, `tests/languages/test_notifiers.py` and the story `notifier` test these.
+
+## Details
+
+A busy guest takes a timer or a webhook after each millisecond of other work. It also sends webhooks and stored calls as fast as it commits them, and records results as fast as they come. A handler cannot starve other timers: if it sets a time that has passed and is under 100 ms after its own timer's, that time counts as now. While no page of the store is free, the timers that have failed come again together.
+
+One origin's webhooks may take at most half of the places that the others leave free. Its other webhooks wait, each time for a quarter of their age and at most 5 minutes. Each attempt costs the guest's clock as much as any call.
+
+`--unset-secret` with an unknown name is an error that changes nothing, unless the guest has no secrets.

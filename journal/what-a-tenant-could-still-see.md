@@ -20,4 +20,4 @@ From a deployment to its first reply now took 284 ms at the median with a tenant
 
 ## Not closed
 
-A refusal for lack of room starts no guest, so there is no share to charge. We left it, and [docs/schedule.md](../docs/tenant-budgets.md#what-a-tenant-sees) lists it with the rest. None of those has a measured rate.
+A refusal for lack of room starts no guest, so there is no share to charge. We left it, and [docs/schedule.md](../docs/quotas.md#what-a-tenant-sees) lists it with the rest. None of those has a measured rate.

@@ -1,6 +1,6 @@
 # Why a rebuild is safe
 
-[The manual](../docs/rebuild.md) has the rule by which `tercet rebuild` accepts a guest. This is the argument for it. `src/controller/policy/evidence.h` is the code.
+[The manual](../docs/backups.md#rebuilding-without-etcd) has the rule by which `tercet rebuild` accepts a guest. This is the argument for it. `src/controller/policy/evidence.h` is the code.
 
 A guest's epoch, version and lineage each leap by 2^20 beyond the highest on any disk. The epoch is also at least the calendar's milliseconds, so that it passes an earlier rebuild's that no disk heard of.
 A former seat may have been started under an old copy of etcd, and have the highest epoch. It is left out, unless it has logged something in that epoch.

@@ -35,7 +35,8 @@ typedef enum {
   TERCET_CALL_RESULT = 2,  // The end of a tercet_call().
   TERCET_SAVE = 3,         // An upgrade is under way: see tercet_ask_to_save().
   TERCET_TIMER = 4,        // Only for a program that asks: see tercet_timers.h.
-  TERCET_WORK_QUERY = 5,   // Likewise: see tercet_report_work().
+  TERCET_REST_QUERY = 6,   // These two likewise: see tercet_watch_rest().
+  TERCET_WOKEN = 7,
 } tercet_event_kind;
 
 // Each text is followed by a zero byte, and the body by eight, so it can be scanned by words.
@@ -60,6 +61,7 @@ typedef enum {
   TERCET_NO_EVENT = -7,         // The last wait timed out, or its event was already read.
   TERCET_NO_ROOM = -8,          // The store is full, so the call's outcome could not be recorded.
   TERCET_IN_TRANSACTION = -9,   // See tercet_host_mark_transaction().
+  TERCET_STOPPING = -10,        // See tercet_ask_to_stop().
 } tercet_error;
 
 // The host's functions. Most guests need only the wrappers that follow them.
@@ -93,35 +95,30 @@ TERCET_IMPORT(now) int64_t tercet_now(void);
 // program starts there. To refuse the upgrade, exit with another status. If it fails, this program
 // goes on as if the event had never come.
 //
-// The event comes when the program blocks for input, so a job that only polls is not cut short.
+// The event comes when the program waits with no timeout, so no job is cut short.
 TERCET_IMPORT(ask_to_save) void tercet_ask_to_save(void);
 
-// The same, for a program that ends its own jobs: the event also comes at a poll. Until it has
-// saved, it still gets the results of calls that had left. New calls are held.
+// The same, for a program that ends its own jobs: the event also comes at a poll, or at a wait with
+// a timeout. Until it has saved, it still gets the results of calls that had left. New calls are
+// held. Those of a --listen server that has yet to read the event fail with TERCET_STOPPING.
 TERCET_IMPORT(ask_to_stop) void tercet_ask_to_stop(void);
 
-// As tercet_ask_to_stop(), for a program whose state is all in the store. The event is then left
-// out if the program is to finish its requests beside the new one, as one that never asks does.
+// As tercet_ask_to_stop(), for a program whose state is all in the store. Its timeouts then never
+// keep it from rest, so it must mark the work that they are for.
 TERCET_IMPORT(nothing_to_save) void tercet_nothing_to_save(void);
 
 // Says whether the program has work in hand that no open request stands for, such as a capture that
 // follows a reply. An upgrade waits for that as for a request, or is refused.
 TERCET_IMPORT(mark_work) void tercet_mark_work(bool has_work);
 
-// Says whether the program relies on being the only one: it holds a lock in memory across a call,
-// or has a job that its successor would run too. Meanwhile an upgrade does not overlap.
-TERCET_IMPORT(mark_exclusive) void tercet_mark_exclusive(bool is_exclusive);
+// For a language's runtime that has asked to stop: whether the program has a timeout or a task
+// pending. It is not at rest meanwhile. Unlike marked work, --discard-memory gives that up.
+TERCET_IMPORT(report_work) void tercet_report_work(bool has_work);
 
-// For a language's runtime: whether a task that a request or a timer began has yet to end. An
-// upgrade waits for that too. After TERCET_ASK_ME, each TERCET_WORK_QUERY needs a new report.
-// Distant work is due in over two minutes, so a guest whose memory stays full does not await it.
-typedef enum {
-  TERCET_NO_WORK,
-  TERCET_SOME_WORK,
-  TERCET_ASK_ME,
-  TERCET_ONLY_DISTANT_WORK
-} tercet_work_report;
-TERCET_IMPORT(report_work) void tercet_report_work(tercet_work_report report);
+// For a runtime that has a timer of its own, under --listen. On TERCET_REST_QUERY it stops that
+// timer, so that the host sees whether the program has any. It starts it again at its next request
+// or event. TERCET_WOKEN is the event if a timeout comes first.
+TERCET_IMPORT(watch_rest) void tercet_watch_rest(void);
 
 // The guest's --memory-mib, which may rise while it runs. It is for a garbage collector.
 TERCET_IMPORT(memory_mib) uint32_t tercet_memory_mib(void);
@@ -192,7 +189,7 @@ static inline tercet_text tercet_header(const tercet_event* event, const char* n
 }
 
 // Returns the size of the secret as it is now, and copies it if it fits. Or -1 if there is none of
-// that name. See docs/secrets.md.
+// that name. See docs/partners.md.
 static inline int tercet_secret(const char* name, char* buffer, size_t capacity) {
   return tercet_host_secret(name, strlen(name), buffer, capacity);
 }
@@ -240,6 +237,44 @@ __attribute__((weak)) uint32_t arc4random_uniform(uint32_t bound) {
   uint32_t drawn = arc4random();
   while (drawn >= whole_rounds) drawn = arc4random();
   return drawn % bound;
+}
+
+// These take the place of libc's too, which have no zones and would pass UTC off as the time in TZ.
+// Other names stand for libc's here, since its headers would take names that a program may use.
+struct tm;
+long tercet_libc_write(int file, const void* bytes, size_t size) __asm__("write");
+struct tm* tercet_libc_gmtime(const int64_t* time) __asm__("gmtime");
+struct tm* tercet_libc_gmtime_r(const int64_t* time, struct tm* parts) __asm__("gmtime_r");
+int64_t tercet_libc_timegm(struct tm* parts) __asm__("timegm");
+struct tm* tercet_localtime(const int64_t* time) __asm__("localtime");
+struct tm* tercet_localtime_r(const int64_t* time, struct tm* parts) __asm__("localtime_r");
+int64_t tercet_mktime(struct tm* parts) __asm__("mktime");
+
+static inline void tercet_require_utc(void) {
+  const char* const zone = getenv("TZ");
+  const char* const names[] = {"", "UTC", "UTC0", "Etc/UTC", "GMT", "GMT0"};
+  for (size_t at = 0; at < sizeof names / sizeof *names; ++at) {
+    if (!zone || strcmp(zone, names[at]) == 0) return;
+  }
+  static const char complaint[] =
+      "tercet: local time in C is UTC, so TZ cannot name another zone\n";
+  tercet_libc_write(2, complaint, sizeof complaint - 1);
+  abort();
+}
+
+__attribute__((weak)) struct tm* tercet_localtime(const int64_t* time) {
+  tercet_require_utc();
+  return tercet_libc_gmtime(time);
+}
+
+__attribute__((weak)) struct tm* tercet_localtime_r(const int64_t* time, struct tm* parts) {
+  tercet_require_utc();
+  return tercet_libc_gmtime_r(time, parts);
+}
+
+__attribute__((weak)) int64_t tercet_mktime(struct tm* parts) {
+  tercet_require_utc();
+  return tercet_libc_timegm(parts);
 }
 #endif
 

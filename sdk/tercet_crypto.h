@@ -1,4 +1,4 @@
-// Cryptography that the host does for a guest, for C and C++. See docs/cryptography.md.
+// Cryptography that the host does for a guest, for C and C++. See docs/partners.md.
 //
 //   tercet_key key;
 //   if (tercet_read_key(&key, TERCET_PEM, tercet_string(getenv("ISSUER_KEY"))) != 0) ...

@@ -31,6 +31,7 @@ typedef enum {
   TERCET_STORE_DAMAGED = -4,  // Something else has written to /data/tercet.store.
   TERCET_STORE_BAD_WEBHOOK = -5,
   TERCET_STORE_STALE = -6,  // See tercet_host_mark_transaction().
+  TERCET_STORE_BAD_CALL = -7,
 } tercet_store_error;
 
 // The host's functions, which every SDK uses. `writes` is the transaction so far. Each write is the
@@ -83,6 +84,7 @@ typedef struct {
 } tercet_buffer;
 
 __attribute__((weak)) tercet_buffer tercet_writes, tercet_value;
+__attribute__((weak)) void (*tercet_before_commit)(tercet_text writes);  // For tercet_scan.h.
 
 static inline void tercet_store_require(bool condition, const char* complaint) {
   if (condition) return;
@@ -119,6 +121,8 @@ static inline const char* tercet_store_describe(int error) {
   }
   if (error == TERCET_STORE_BAD_WEBHOOK)
     return "a webhook is too large, or its URL, headers or signing key are malformed";
+  if (error == TERCET_STORE_BAD_CALL)
+    return "a stored call's name, method, URL, headers, timeout or room is not allowed";
   if (error == TERCET_STORE_FULL) return "the store is full: delete some keys, or raise --data-mib";
   return "/data/tercet.store is damaged: restore a backup";
 }
@@ -171,6 +175,7 @@ static inline void tercet_rollback(void) { tercet_writes.size = 0; }
 // transaction.
 __attribute__((warn_unused_result)) static inline int tercet_commit(void) {
   const size_t size = tercet_writes.size;
+  if (tercet_before_commit) tercet_before_commit(tercet_text_of(tercet_writes.data, size));
   tercet_rollback();
   return size == 0 ? 0 : tercet_host_store_commit(tercet_writes.data, size);
 }
@@ -179,6 +184,8 @@ __attribute__((warn_unused_result)) static inline int tercet_commit(void) {
 //
 //   tercet_cursor cursor = tercet_keys(TERCET_TEXT("order/"), TERCET_TEXT(""));
 //   for (tercet_text key; tercet_next_key(&cursor, &key);) ...
+//
+// One that is kept across a wait sees what was committed meanwhile. For a total, see tercet_scan.h.
 typedef struct {
   tercet_text prefix;
   size_t from_size;

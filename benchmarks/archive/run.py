@@ -125,12 +125,12 @@ def measure_site(options: argparse.Namespace) -> None:
             time.sleep(2)
         time.sleep(2)
         tercet("down", "--dir", folder)
-        for part in ("hosts", "etcd", "controllers"):
+        for part in ("hosts", "etcd"):
             shutil.rmtree(folder / part)
         tercet("up", "--dir", folder, "--detach")
 
         began = time.monotonic()
-        tercet("restore", "--site")
+        tercet("restore", "--site", "--accept-loss")
         took = time.monotonic() - began
         urls = {guest["name"]: guest["url"] for guest in json.loads(tercet("status", "--json"))["guests"]}
         with concurrent.futures.ThreadPoolExecutor(AT_ONCE) as pool:

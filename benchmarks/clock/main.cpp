@@ -30,7 +30,8 @@ struct Round {
 };
 
 Round run_round(const std::shared_ptr<const replica::Program>& program) {
-  const auto replica = replica::Replica::start(program, {.format = Format::kFourth}).value();
+  const auto replica =
+      replica::Replica::start(program, {.format = Format{known_formats().newest}}).value();
   VirtualTime now;
   const auto tick = [&] {
     std::vector<Output> ignored;

@@ -10,6 +10,7 @@ from typing import Any, Sequence
 
 TERCET = os.environ.get("TERCET", "tercet")
 WARMUP_SECONDS = 5
+Phase = dict[str, Any]  # What `summarize` prints.
 
 
 def add_phase_options(parser: argparse.ArgumentParser) -> None:
@@ -48,3 +49,9 @@ def sleep_until(moment: float) -> None:
 
 def quantile(values: Sequence[float], fraction: float) -> float:
     return sorted(values)[min(len(values) - 1, int(fraction * len(values)))] if values else 0
+
+
+def read_phase(file: pathlib.Path) -> Phase:
+    phase = json.loads(file.read_text())
+    names, *rows = phase["guests"]
+    return phase | {"guests": [dict(zip(names, row)) for row in rows]}

@@ -201,7 +201,7 @@ async function run() {
   for (const node of nodes().filter((each) => each !== victim)) process.kill(pidOf(node), "SIGKILL");
   await sleep(500);
   await step("every process is killed, until all is answered", () => Promise.all([up(), load.stop()]), load);
-  await step("a restore from the archive", () => tercet("restore", "books", "--from-archive", "--replace"));
+  await step("a restore from the archive", () => tercet("restore", "books", "--from-archive", "--replace", "--force"));
   await step(`all ${load.next} payments are read back`, () => audit(url, load.next));
 }
 

@@ -1,7 +1,7 @@
 """Offers each system in turn the same rate of 500-byte payments, and prints one line for each.
 
 Each keeps three copies on this machine's disk. The CPU is that of its servers alone.
-docs/peers.md says what each promises for it. TERCET_BUILD picks Tercet's build.
+docs/performance.md says what each promises for it. TERCET_BUILD picks Tercet's build.
 """
 
 import argparse

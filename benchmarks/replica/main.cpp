@@ -3,7 +3,6 @@
 //   ninja -C build replica_benchmark && build/benchmarks/replica/replica_benchmark
 //
 // With the argument `warm` or `cold` it measures only payments, in that state of the caches.
-// With `history` it measures only what a full history of keys costs.
 #include <fmt/ranges.h>
 #include <unistd.h>
 
@@ -107,44 +106,6 @@ void measure_restore(Shop& shop, storage::SnapshotFile& file, std::string_view l
   fmt::print("restore of {} MiB, {}: {} ms\n", bytes >> 20, label, spread(milliseconds));
 }
 
-// Two guests take turns, so that both meet the same load on the machine. The keys of one expire
-// just before its table is full, so it never has a history. A turn is 2 s of load, with a
-// checkpoint that is not written to a disk, and the scrubbing that a host would do meanwhile.
-void measure_key_history(const bench::Bodies& bodies, Disk& disk, char uuid_version) {
-  constexpr int kTurns = 301, kRequests = 10'000, kPerBatch = 40;
-  const auto payments = load_guest("payments");
-  Shop without(payments, bodies, 64, {.key_lifetime = 53s});
-  Shop with(payments, bodies, 64, {.id = {static_cast<uint64_t>(uuid_version)}});
-  Duration longest[2];
-  for (Shop* shop : {&without, &with}) {
-    shop->uuid_version = uuid_version;
-    shop->start();
-    const int keys = shop->spec.key_limit + shop->spec.key_history + 100'000;
-    longest[shop == &with] = shop->serve(keys, kPerBatch, true).longest_batch;
-  }
-  measure_restore(with, *storage::SnapshotFile::open(disk, with.spec.id).value(),
-                  "full key table and history");
-  without.replica->snapshot();
-
-  const auto take_turn = [](Shop& shop) {
-    const Duration cpu = shop.serve(kRequests, kPerBatch, true).cpu;
-    return static_cast<double>((cpu + cpu_time_of([&] {
-                                  shop.replica->snapshot();
-                                  TERCET_CHECK(shop.replica->scrub(0.5));
-                                })).count()) /
-           kRequests;
-  };
-  std::vector<double> plain, extra;
-  for (int turn = 0; turn < kTurns; ++turn) {
-    plain.push_back(take_turn(without));
-    extra.push_back(take_turn(with) - plain.back());
-  }
-  fmt::print(
-      "UUIDv{} keys: {} ns of CPU a payment, and {} more with a full history; longest batch {} us, "
-      "and {} us while it fills\n",
-      uuid_version, spread(plain), spread(extra), longest[0] / 1us, longest[1] / 1us);
-}
-
 void measure_large_guest(const bench::Bodies& bodies, Disk& disk) {
   Shop shop(load_guest("payments"), bodies, 64);
   Duration start = thread_cpu_time();
@@ -186,12 +147,11 @@ int main(int argc, char** argv) {
     measure_cold_payments(wide, "wide", {4, 2, 1, 1});
     measure_cold_payments(fixed, "fixed", {40});
   }
-  if (!only.empty() && only != "history") return 0;
+  if (!only.empty()) return 0;
 
   const auto folder =
       std::filesystem::temp_directory_path() / fmt::format("tercet-benchmark-{}", getpid());
   const auto disk = net::open_disk(folder).value();
-  if (only.empty()) measure_large_guest(fixed, *disk);
-  for (const char uuid_version : {'4', '7'}) measure_key_history(fixed, *disk, uuid_version);
+  measure_large_guest(fixed, *disk);
   std::filesystem::remove_all(folder);
 }

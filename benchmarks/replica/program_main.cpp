@@ -2,7 +2,7 @@
 //
 //   ninja -C build program_benchmark && build/benchmarks/replica/program_benchmark FILE [OPTION...]
 //
-// --listen is for a server, --format3 gives it the costs of that format, and --machine-code
+// --listen is for a server, and --machine-code
 // compiles it.
 #include <algorithm>
 #include <set>
@@ -35,7 +35,7 @@ void measure(const std::string& path, const std::set<std::string_view>& options)
 
   const bench::Bodies bodies(bench::BodyProfile::kFixed, 1);
   GuestSpec spec{.mips = kMips, .listen = options.contains("--listen")};
-  spec.format = options.contains("--format3") ? Format::kThird : Format::kFourth;
+  spec.format = Format{known_formats().newest};
   Shop shop(program, bodies, 1, spec);
   shop.start();
   shop.serve(2 * kRequests, kPerBatch, true);
@@ -56,8 +56,7 @@ void measure(const std::string& path, const std::set<std::string_view>& options)
 
 int main(int argc, char** argv) {
   if (argc < 2) {
-    fmt::print(stderr,
-               "usage: program_benchmark FILE.wasm [--listen] [--format3] [--machine-code]\n");
+    fmt::print(stderr, "usage: program_benchmark FILE.wasm [--listen] [--machine-code]\n");
     return 2;
   }
   tercet::benchmark::measure(argv[1], {argv + 2, argv + argc});

@@ -2,7 +2,7 @@
 // Payments that each wait for an issuer, through an upgrade. Then timers that each send a webhook.
 // Every reply is checked. MODULE is tests/cluster/guests/notifier.c, in any of its languages.
 //
-//   benchmarks/upgrade/run.mjs MODULE [--listen] [--no-overlap] [--rate 1000] [--delay-ms 300]
+//   benchmarks/upgrade/run.mjs MODULE [--listen] [--rate 1000] [--delay-ms 300]
 import { execFile } from "node:child_process";
 import { once } from "node:events";
 import fs from "node:fs";
@@ -19,7 +19,6 @@ const { values: options, positionals: [module] } = parseArgs({
   allowPositionals: true,
   options: {
     listen: { type: "boolean" },
-    "no-overlap": { type: "boolean" },
     rate: { type: "string", default: "1000" },
     "delay-ms": { type: "string", default: "300" },
   },
@@ -71,7 +70,7 @@ try {
     `--env=HOOKS=${origin}/hook`, "--restart-on-crash", ...options.listen ? ["--listen"] : []));
   const [payments] = await Promise.all([
     offer(new URL(`${url}/charge`), 6 * rate, () => `${origin}/charge`),
-    sleep(3000).then(() => tercet("upgrade", "shop", "--env=VERSION=2", options["no-overlap"] ? "--no-overlap" : "--overlap")),
+    sleep(3000).then(() => tercet("upgrade", "shop", "--env=VERSION=2")),
   ]);
   const right = new Set(payments.flatMap(({ body }) => /^\d+(?= [12]$)/.exec(body) ?? [])).size;
   const timers = await offer(new URL(`${url}/set`), 2 * rate, (index) => `${index} 0`);

@@ -17,7 +17,7 @@ static inline uint64_t setting(const char* name, uint64_t usual, uint64_t least,
   char* end;
   const uint64_t value = strtoull(text, &end, 10);
   if (end == text || *end || value < least || value > most) {
-    give_up(name, " is not a whole number in its range: see docs/payments.md\n");
+    give_up(name, " is not a whole number in its range: see guests/README.md\n");
   }
   return value;
 }

@@ -1,4 +1,4 @@
-// The money. docs/payments.md gives the rules.
+// The money. guests/payments/README.md gives the rules.
 #pragma once
 
 #include <stdint.h>

@@ -1,4 +1,4 @@
-// The ledger's HTTP face. docs/payments.md says exactly what it answers.
+// The ledger's HTTP face. guests/payments/README.md says exactly what it answers.
 #include "common/burn.h"
 #include "common/json_reader.h"
 #include "common/json_writer.h"

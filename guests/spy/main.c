@@ -1,5 +1,5 @@
 // Both ends of the timing attack. It tells its client what its own clock saw, and on request does
-// work whose real cost is far above its count of instructions. See docs/payments.md for its routes.
+// work whose real cost is far above its count of instructions. guests/README.md has its routes.
 #include <time.h>
 
 #include "common/burn.h"

@@ -6,7 +6,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 ## Open when they were written
 
-So were some cases of those that are [mended in part](#mended-in-part). [The known issues](../../README.md#known-issues) are the one list of what is open now.
+So were some cases of those that are [mended in part](#mended-in-part). [The known issues](../../docs/known-issues.md) are the one list of what is open now.
 
 - [Keys that still come through one host](keys-that-still-come-through-one-host.md): by a pause, by a crash, behind a very slow host, and behind or within a heavy start.
 - [A tick used up the rehearsals of a key](a-tick-used-up-a-keys-rehearsals.md): without their limit, a tick shut out all requests.
@@ -325,7 +325,7 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 
 ## Bugs of 7e8ce1c3
 
-These include bugs that their mends caused. [The known issues](../../README.md#known-issues) say what is left of each.
+These include bugs that their mends caused. [The known issues](../../docs/known-issues.md) say what is left of each.
 
 - [A 202 hid a refused key](a-202-hid-a-refused-key.md)
 - [A broken host could exhaust other nodes' memory](a-broken-host-exhausted-other-nodes.md)
@@ -370,7 +370,7 @@ These include bugs that their mends caused. [The known issues](../../README.md#k
 - [A ledger that was being copied outgrew its supplier's disk](copied-ledger-fills-its-supplier.md)
 - [A crashed import exhausted the hosts' memory](crashed-import-exhausts-the-hosts.md)
 - [A damaged module doomed later guests](damaged-module-dooms-later-guests.md)
-- [A dead host's report keeps a discarded original](dead-host-keeps-a-discarded-original.md): still open.
+- [A dead host's report keeps a discarded original](dead-host-keeps-a-discarded-original.md): gone with setting aside.
 - [Dead merchants' names failed the bank's calls](dead-merchants-names-fail-the-banks-calls.md)
 - [The bound on the queue behind dear requests refused and reordered cheap ones](dear-queue-refuses-and-reorders.md)
 - [Debugging sections stretched a failover](debug-sections-stretch-a-failover.md)

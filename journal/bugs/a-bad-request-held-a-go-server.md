@@ -6,7 +6,7 @@ Found by: the audit of commit 9f02c04a
 
 **How it showed.** A server on Go's `net/http` answered eight clients. One request made its handler collect garbage and exit. It got 502, and the guest was held.
 
-**The cause.** The handler yielded for the collection, and another one answered its client meanwhile. [A reply had left](../../docs/listening.md#which-request-a-crash-is-blamed-on) since the bad request was read, so that could not be undone.
+**The cause.** The handler yielded for the collection, and another one answered its client meanwhile. [A reply had left](../../docs/languages.md#which-request-a-crash-is-blamed-on) since the bad request was read, so that could not be undone.
 
 **The mend.** From format 3, a replica withholds a server's replies to earlier requests while it is at work on the one that it read last. They leave when it waits, reads another, or does anything else that cannot be undone.
 If it crashes first they are dropped, and the server writes them again once it has been taken back. See `src/guest/replica/withheld_replies.h`.

@@ -33,7 +33,7 @@ So is one whose successor was itself such a leaver, or two bad hosts could pass 
 | Build the next standby at full speed | Done, but it is not enough: 500 MiB take 2.5 s at the default 200 MiB/s, and the second loss may come at once. |
 | Let a newcomer propose before it has the state | Each output would wait for the slower of two hosts. See [a fourth replica](../a-fourth-replica.md#options). |
 | A second standby that is placed like the first | Every search, quota and refusal would have to know of it, and it would take ten pairs of hosts from guests that have no standby yet. |
-| **A second standby that no search sees** | Chosen. It is [a reserve](../../docs/standbys.md). |
+| **A second standby that no search sees** | Chosen. It is [a reserve](../../docs/placement.md#four-replicas). |
 
 **Mend.** A guest of 128 MiB or more has a reserve. The leader keeps reserves apart from the fleet in which it seeks hosts. Before it writes any change to a guest, it gives up each reserve that the change would put in breach of a rule or a budget.
 So the placement rule holds at every revision of etcd, and nothing is ever refused for a reserve. A gateway has a fifth slot for it.

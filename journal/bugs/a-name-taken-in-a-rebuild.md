@@ -8,7 +8,7 @@ With no intruder: a former seat was started under an old etcd, and the rebuild t
 **Cause.** The rebuild took the config with the highest epoch and version on any disk. It checked no seal, and the seal covered neither the settings nor the seats.
 
 **Mend.** Since format 3 a seal has a second half that covers the whole config, and each guest is sealed anew when it takes that format. `controller/core/testimony.h` weighs what the hosts say before the proof sees it,
-by [these rules](../../docs/rebuild.md#what-is-believed). An intruder may have kept a config with the older seal, so that is never enough alone.
+by [these rules](../../docs/backups.md#rebuilding-without-etcd). An intruder may have kept a config with the older seal, so that is never enough alone.
 A forged guest no longer raises the last guest id, and a forged notice can neither seat a host twice nor use up the epochs.
 
 **Tests.** `Seals/Forgery.*`, with both kinds of seal, and `Rebuild.AFormerSeatWithTheHighestEpoch*`.

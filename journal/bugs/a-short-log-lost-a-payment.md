@@ -26,7 +26,7 @@ No design can mend that and keep the other promises. Call the broken host L, and
 
 If L denies the input in the first run, then L, C, the controllers and the new gateway see exactly the same in both. So the guest goes on in the first too, without the input.
 It takes a fourth replica, or an acknowledgement that waits for a third node, or a guest that waits for an operator whenever a machine takes its gateway and a seat with it.
-`scheming-host-and-an-unheard-gateway` shows it, in 7 seeds of 100. It is `sim.open-bug.withheld-from-everybody`, and is expected to fail.
+`scheming-host-and-an-unheard-gateway` shows it, in 7 seeds of 100. It is now [a stated limit](../../docs/guarantees.md#when-too-many-copies-are-destroyed), and `sim.withheld-from-all-but-the-archive` shows that `--archive all` closes it.
 
 **Tests.** `sim.withheld-from-a-new-gateway`, `sim.withheld-from-a-new-leader`, `RecoveryTest.WaitsFor*`, `RecoveryTest.AdoptsNoLessThanTheLastGatewayHadSaved`, `HandoversOfABusyGuest.*` and `Failover.EachNewGatewayIsToldHowFarTheLogWasSaved`.
 

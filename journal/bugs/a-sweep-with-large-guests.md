@@ -24,7 +24,7 @@ The stories of the key attack and `blamed-but-not-slowed` take up to minutes a s
 
 ## What was added
 
-`lost-files` loses single files of every kind, and `weeks` has guests live for up to four months. `hung-disks` and `hot-host` were there already. `--huge` gives any story's guests [reserves](../../docs/standbys.md).
+`lost-files` loses single files of every kind, and `weeks` has guests live for up to four months. `hung-disks` and `hot-host` were there already. `--huge` gives any story's guests [reserves](../../docs/placement.md#four-replicas).
 
 ## What the audit suspected
 

@@ -16,4 +16,10 @@ But it [refused and reordered cheap requests](dear-queue-refuses-and-reorders.md
 **Still open.** Only an unsealed request can be refused, and a request's price shows only once it has been sealed and run. Until the second dear request has begun, a burst of them looks just like one report ahead of many payments.
 A mend would have the replicas turn away what has queued too long, which changes what a 202 promises. `--rate-limit` avoids the bug.
 
+The script passes only if under about 345 are admitted. The first dear reply comes after about 300, and the second, which is the first real evidence, after 550. So a rule that refuses on the first would barely pass, would refuse payouts behind one report, and would not help with requests of 200 ms. It was not built.
+A mend that keeps every promise might have the replicas put requests whose clients have had 504 behind newer ones. They would still be delivered once, but out of order.
+
+**A third mend** was built and not kept. It left nothing unsealed. It refused a surge once a dear reply was followed at once by another notice of long work ([the patch](../patches/two-dear-requests.patch)). In exact time it admitted under 270 of 1,500.
+But hosts that are slower than the guest's clock bring that evidence late. Three runs on a busy machine admitted 468, 935 and 1,303, against about 1,650 without it. Its first form refused after 32 ms of any long work, which by reading fails both tests of `test_long_work.py`.
+
 **Test.** `DearGuest.OpenBugIsGivenOnlyAFewOfItsFirstBurst` is expected to fail.

@@ -11,3 +11,5 @@ Found by: a model's check of the mends. It is still open.
 **Mend.** None was tried. Both could also leave out a replica for which etcd has that host's `stopped` tombstone. But plain stops and the quarantine write the same tombstone, so that would loosen the guards on last copies and on tenants' names for those too. It needs a check against old copies of etcd first.
 
 **Test.** `test_a_host_that_died_amid_the_restore_is_forgotten_once_the_original_is_discarded`, an expected failure.
+
+**Later.** [No ledger is set aside any more](../one-verdict-for-every-way-back.md#no-setting-aside).

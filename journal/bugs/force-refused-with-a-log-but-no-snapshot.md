@@ -12,7 +12,7 @@ After a restart of the gateway it was accepted, but the guest stayed paused. It 
 **The mend.** The gateway no longer has to guess. A host says `NoSnapshot` if its disk has none for its log and none is on its way. Such a seat does not keep its gateway from being stranded, nor does it count as one that is left.
 A forced recovery passes over its log, after a second, if no other replica's snapshot may reach that log and another seat has both a log and an agreed snapshot. The seat drops the log only when it has installed a snapshot.
 
-**What it leaves.** A snapshot that is there but damaged does not count as lost, since [it may yet be mended](../../docs/formats.md#rot). To give one up, stop its host, move that file aside, and start the host again.
+**What it leaves.** A snapshot that is there but damaged does not count as lost, since [it may yet be mended](../../docs/formats.md#corruption). To give one up, stop its host, move that file aside, and start the host again.
 
 **Tests.** `TwoSeatsLostButForOneLog.*`. Two of them show that the log is kept where it can still be of use.
 

@@ -9,3 +9,5 @@ Found by: the simulator's `rival-commands`, seed 41235943, at commit fbfef247.
 **Mend.** Open, and none was tried. `tercet stop` the fork, and restore the file again.
 
 **Test.** None. The seed passes since later commits shifted its timing.
+
+**Later.** [That route is closed](../one-verdict-for-every-way-back.md#what-the-smaller-bugs-turned-out-to-be), and has a unit test.

@@ -15,5 +15,5 @@ The guest's own name is exempt, since it is the host of `request.url`, and may b
 
 **The cost.** One more pattern for each URL that is parsed.
 
-**What still differs from Node** is in [javascript.md](../../docs/javascript.md#what-a-program-has). An address stays as it was written. Some odd texts of dates differ, which the standard allows.
+**What still differs from Node** is in [javascript.md](../../docs/languages.md#what-a-program-has). An address stays as it was written. Some odd texts of dates differ, which the standard allows.
 The error of `fetch` keeps its reason in its message, because that is what the log shows.

@@ -13,3 +13,5 @@ Found by: a model that tested the fix of refused restores.
 **Test.** `Records` in `test_restore_steps.py`, `cluster.restore_sources`, `cluster.replaced_ledgers`
 
 **Cost.** One question to the archivers. Each host writes the state to its disk once more, and may have a large ledger twice for a while. Where `--disk-mib` has no room for that, the loss is still possible.
+
+**Later.** [No ledger is set aside any more](../one-verdict-for-every-way-back.md#no-setting-aside).

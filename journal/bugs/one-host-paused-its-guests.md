@@ -32,7 +32,7 @@ A first trial raced every seat after 0.7 s. It built needless replicas when a ga
 
 **The cause.** No limit can mend that, since an honest host may need as long. It takes two replicas that race, and an assignment names one learner.
 
-**The mend.** An assignment can also name a reserve. So after half a second [a reserve races the learner](../../docs/standbys.md#racing-a-learner), and if it is ready first the two change places.
+**The mend.** An assignment can also name a reserve. So after half a second [a reserve races the learner](../../docs/placement.md#when-a-seat-is-replaced), and if it is ready first the two change places.
 The learner is not given up for it, or a liar in reserve could end an honest build by saying that it is ready. The time between two such changes doubles, so they cannot go on for ever.
 For a cluster with no room, a standby that was ready has a shorter limit too.
 

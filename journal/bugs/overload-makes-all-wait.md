@@ -24,4 +24,13 @@ Found by: a model's outside check of overload. **It is still open.**
 A bound of 90 bits pays for about eight such steps, and then for four an hour. So the wait must cover nearly the worst delay of the second copy, and not its 99th percentile. That does not prove 300 ms out of reach: hosts that were kept far from full might meet it.
 But at 38% busy they did not, and the script wants 70. The promise about leaks wins.
 
+**A later trace** printed each charge, cut and wait of the script's seven guests, in three runs on a busy machine.
+
+- Two or three cuts settle the limit within 3 s. From then on the wait is mostly 256 ms, and few steps are charged. That would meet the script's 300 ms.
+- The waits of over a second follow lulls of the generator, which falls behind and then sends in clumps. A lull of 0.6 s ends strictness. The next clump is then admitted for 0.9 s of the rate, and the guest is given a rung for that queue.
+- A guest owes about 35 to 70 bits afterwards. About 15 to 30 are for climbing the rungs before the first cut, and most of the rest for the questions of the cuts. The lift waives the wait, so the p50 was 18 ms before and after in three runs on a quiet machine. The next charge brings the wait back.
+
+[Staying strict through the first lull](../patches/first-lull-stays-strict.patch) did not help, since the clumps come every 2 s: on the quiet machine the p99 was 2.2 to 3.6 s, with the core 65% busy. To stay strict through all of them would admit 96 ms of each clump, and leave the core idle.
+Not tried: skipping the rungs at the first late step of a surge, and not the third, if the guest uses over a quarter of its clock. By the trace that would save about ten bits.
+
 **Test.** `MeteredOverload.OpenBugAnswersWhatIsAdmittedPromptlyThoughTheMeterIsSpent` is expected to fail.

@@ -50,7 +50,7 @@ The two lost disks still cost the parked inputs once the guest's timers have mad
 
 **Tried.** The gateway recalled what was parked, and parked no more, once its `SpareLog` was three quarters full. In the test below it was then not stranded.
 But the guest stopped after about 30,000 entries, for the rest of the pause, and a snapshot that was ordered then was not stored in 60 s, so no backup could have been made.
-That breaks [a promise](../../docs/guarantees.md#5-a-replica-down-costs-a-pause-never-the-median) after one fault, to save inputs after three, so it was not kept.
+That breaks [a promise](../../docs/guarantees.md#5-a-lost-replica-costs-a-pause-of-at-most-2-s) after one fault, to save inputs after three, so it was not kept.
 A bounded log cannot cover a pause of any length. A mend would have to give the gateway a snapshot, or have a forced recovery seal the parked inputs anew. The second [has since been built](forced-recovery-drops-inputs-that-a-gateway-has.md).
 
 `SpareLogTest.*` has the bounds. `TwoSeatsLostInAVeryLongPause.OpenBug*` is expected to fail. It also checks that the gateway then says that it is stranded, and that a forced recovery works.

@@ -8,11 +8,10 @@ Found by: a model's outside check of overload.
 
 **Cause.** Passed-on requests reach the core thread past every limit, and a busy core pauses only the gateway's own clients.
 
-**Mend.** In part: while those queue, `PassedShare` halves what any one guest may pass on, and refuses the rest late. In three runs of four the neighbour was then never refused. In the fourth, on a machine at a load of 55, it was for the last two seconds, which is not traced. A slower rule, of a quarter each 100 ms, left it 6 to 302 refusals. Calls between two guests of one gateway are not counted.
+**A first mend** worked in part. While those queued, `PassedShare` halved what any one guest could pass on. But `AdmissionControl` refused a queue that had stood for 150 ms, and `PassedShare` made its first cut after 250. On a busy machine the script failed one run in three.
 
-**Still open.** On a busy machine the script fails about one run in three. `AdmissionControl` refuses a queue that has stood for 150 ms. `PassedShare` makes its first cut after 250, and needs several.
-A sooner cut would refuse passed-on requests after a mere stall of 200 ms, which `AStallRefusesNothing` forbids. More patience would let every direct flood queue for longer. A mend needs one judgement of overload for both threads, and was not tried.
+**Mend.** Both kinds of request wait in [one line for each guest](../a-jam-at-the-listening-socket.md#one-way-in-to-the-core) at the core.
 
-**Tests.** `PassedShares.*`, of which `OpenBugAFloodIsCutBeforeOwnClientsAreRefused` is expected to fail.
+**Tests.** `RelayTest.AnOwnerThatIsBehindRefusesAPassedOnFloodAndNotItsNeighbour`, `IntakeTest.*`
 
-**Cost.** A count for each request on the core thread, which was not measured.
+**Cost.** Two readings of the clock for each request on the core thread, which was not measured.

@@ -1,6 +1,6 @@
 # Queued strangers reach a guarded program
 
-Open. Script: `queued-strangers-reach-a-guarded-program`
+Open for a forced upgrade. Script: `queued-strangers-reach-a-guarded-program`
 
 Found by: a model's check of [the mend for held strangers](held-strangers-reach-a-guarded-program.md).
 
@@ -10,4 +10,6 @@ Found by: a model's check of [the mend for held strangers](held-strangers-reach-
 
 **Options.** Both were reasoned, and neither was built. To log the upgrade only once earlier requests are taken would hang `--force`, which is for a guest that takes none. To have replicas refuse them would break a 202 that was rightly given. `tercet caller-token` some seconds before the upgrade avoids it.
 
-**Test.** `ASlowGuestsUpgradeWithAToken.OpenBug*`
+**Mend.** In format 6 [the old program takes them](../an-upgrade-changes-no-token.md), unless the upgrade is forced.
+
+**Test.** `ASlowGuestsUpgradeWithAToken.*`

@@ -11,3 +11,5 @@ Found by: a model's outside check of restores.
 **Test.** `test_a_rebuild_says_how_to_keep_the_original`, which follows the advice.
 
 **Cost.** None.
+
+**Later.** [No ledger is set aside any more](../one-verdict-for-every-way-back.md#no-setting-aside).

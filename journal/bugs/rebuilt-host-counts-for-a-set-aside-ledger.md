@@ -11,3 +11,5 @@ Found by: a model's check of [the guard of such ledgers](undone-replace-shares-t
 **Mend.** Open, and none was tried. It should mark those that are set aside too, and `find_undoable` should leave such seats out.
 
 **Test.** None but the script.
+
+**Later.** [No ledger is set aside any more](../one-verdict-for-every-way-back.md#no-setting-aside).

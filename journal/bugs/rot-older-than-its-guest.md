@@ -11,7 +11,7 @@ Script: `simulator-seeds`. Found by: 100,000 fresh seeds, of which these two fai
 | 40071564 | 0.50 s | 0.70 s | 0.98 s | rots at 1.03 s. The third had failed its last writes |
 | 40037432 | 0.31 s | 0.58 s | 1.39 s | is destroyed at 1.40 s |
 
-A host's replicas share one log, which ends at its first damaged block. So the restart left that seat with nothing of the new guest, as both traces show. The second disk went about a second after the first, where the system has [a minute](../../docs/formats.md#rot) to mend one.
+A host's replicas share one log, which ends at its first damaged block. So the restart left that seat with nothing of the new guest, as both traces show. The second disk went about a second after the first, where the system has [a minute](../../docs/formats.md#corruption) to mend one.
 No sound copy was discarded. In the first seed all three seats answered, and the two that said they were whole lacked the inputs, which is two old disks.
 
 **The cause.** `Custody` is to let only one of a guest's disks be damaged at a time. It noted rot only for the guests that existed at that moment.

@@ -16,7 +16,7 @@ A supplier that met it then discarded its *live* replica, the one sound copy tha
 
 ## The mend
 
-A host reads all its files again every 15 s, at 8 MiB/s at most, and past the page cache. [Formats](../../docs/formats.md#rot) says what each kind is mended from.
+A host reads all its files again every 15 s, at 8 MiB/s at most, and past the page cache. [Formats](../../docs/formats.md#corruption) says what each kind is mended from.
 
 - A supplier that meets rot keeps its replica, checks the whole file at full speed, and supplies it once it is mended.
 - A page is put back from the running replica, if that still has the checksum in the index. The first idea was to have the replica write a whole new snapshot. But a guest that has lost a seat is paused,

@@ -13,3 +13,5 @@ Found by: a model's outside check of restores.
 **Test.** `test_a_successor_whose_host_dies_takes_the_originals_fourth`
 
 **Cost.** None.
+
+**Later.** [No ledger is set aside any more](../one-verdict-for-every-way-back.md#no-setting-aside).

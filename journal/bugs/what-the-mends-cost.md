@@ -13,7 +13,7 @@ benchmarks/cluster/run busy --scale 0.5 --seconds 20
 | `busy --scale 0.5` | 16,301, 15,099, 15,445 | 15,739, 14,317, 15,047 | 24.6, 26.9, 28.0 | 24.3, 25.1, 25.6 |
 
 By the medians a reply costs 5% and 3% more CPU. The ranges overlap, so that is only a rough size. The p99 is no worse, and `everyday` takes 5% more memory.
-[Guests in JavaScript](../../docs/javascript.md) pay far more. So did [those that write to many pages](scattered-writes-cut-a-guests-speed.md), until that was mended.
+[Guests in JavaScript](../../docs/languages.md#javascript) pay far more. So did [those that write to many pages](scattered-writes-cut-a-guests-speed.md), until that was mended.
 
 ## Again, with the later mends
 

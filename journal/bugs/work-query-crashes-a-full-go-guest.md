@@ -23,4 +23,4 @@ A guest of 40 MiB kept some memory, and then took 30, 100 and 200 requests at on
 | Doubling, with the old buffer dropped first | The same. |
 | All 1 MiB at the start | With 12 MiB kept all got 200, but not with 13. Left out, since even the smallest Go guest would pay the whole MiB. |
 
-**What is left.** Stacks that average over 4 KiB of text still need a larger dump. And the work itself can run out of memory, which an expected failure in `test_open_engine.py` shows. Two mends were reasoned, and not built. Ballast that the SDK frees comes too late, since the work may be the first to fail. An overdraft of `--memory-mib` is memory that placement has not counted. Either has a size, which some work exceeds.
+**What is left.** Stacks that average over 4 KiB of text still need a larger dump. And the work itself can run out of memory, which [is now reported](../what-a-crash-drops.md). Two mends were reasoned, and not built. Ballast that the SDK frees comes too late, since the work may be the first to fail. An overdraft of `--memory-mib` is memory that placement has not counted. Either has a size, which some work exceeds.

@@ -21,11 +21,6 @@ class ReleaseChecker {
       std::visit(Overloaded{
                      [&](const Sealed& sealed) { note(sealed); },
                      [&](const Seated& seated) { note(seated); },
-                     [&](const SlipEnded& slip) {
-                       if (slip.kind != SlipKind::kNewDeadline || slip.size >= kDeadlines.size())
-                         return;
-                       note_deadline(kDeadlines[slip.size], slip.at);
-                     },
                      [&](const Diverged& diverged) {
                        withdraw([&](const HostId& host) { return host == diverged.host; });
                      },

@@ -1,4 +1,4 @@
-// A run of verified, open-loop load. See docs/bench.md.
+// A run of verified, open-loop load. See docs/performance.md.
 #pragma once
 
 #include <optional>
@@ -35,6 +35,12 @@ struct Plan {
   // it is sent in this time. Further requests wait in the generator.
   Duration connections_for = 200ms;
   uint64_t most_unanswered = kMostUnanswered;
+  // If not zero, requests leave only at multiples of this, and those of one connection share a
+  // packet. Their wait counts as latency. It saves the generator a sleep and a write for each
+  // request. It is off because a gateway then has fewer packets and records to take than its
+  // clients would send. Turn it on if the generator is what limits a run. See
+  // journal/a-cheaper-generator.md.
+  Duration gather{};
 
   std::optional<WallTime> start_at;
   std::string start_file;  // Or where that will appear, as a Unix time, once the guests are ready.

@@ -70,6 +70,7 @@ BenchSession::BenchSession(const Plan& plan, size_t places, double skew)
   run_.start = run_.measured_from = run_.end = RealTime::max();
   run_.overload = plan.payments.caller.accept_refusal;
   run_.most_unanswered = plan.most_unanswered;
+  run_.gather = plan.gather;
   run_.keeps_reply_times = plan.on_reply_times != nullptr;
   observed_.seeds = {plan.seed};
 }

@@ -1,8 +1,10 @@
 #include "lab/bench/bodies.h"
 
-#include <fmt/compile.h>
+#include <fmt/format.h>
 
 #include <algorithm>
+
+#include "lab/load/hex.h"
 
 namespace tercet::bench {
 namespace {
@@ -55,11 +57,13 @@ void Bodies::finish(Bytes& body, load::Random& random) const {
   const size_t length = draw_length(random) - kBeforeNote.size() - kAfterNote.size();
   const auto room = [&] { return length - std::min(length, body.size()); };
   body.reserve(length + kBeforeNote.size() + kAfterNote.size());
-  fmt::format_to(std::back_inserter(body),
-                 FMT_COMPILE(R"("currency":"EUR","reference":"{:016x}","items":[)"), random.bits());
+  load::append_hex(body.append(R"("currency":"EUR","reference":")"), random.bits());
+  body.append(R"(","items":[)");
 
   const auto first = starts_.begin() + static_cast<ptrdiff_t>(random.below(kItems / 2));
-  const auto last = std::upper_bound(first, starts_.end(), *first + room()) - 1;
+  const auto last = std::find_if(first, starts_.end(),
+                                 [end = *first + room()](size_t start) { return start > end; }) -
+                    1;
   if (last > first) body.append(items_, *first, *last - *first - 1);
 
   const size_t note = std::min(room(), kLongestNote);

@@ -14,6 +14,7 @@ struct Counts {
   uint64_t replies = 0;   // Distinct replies that came within the measured time.
   uint64_t verified = 0;  // Replies that were what the model ledger said.
   uint64_t retries = 0;
+  uint64_t request_bytes = 0;  // The URLs, headers and bodies of all tries.
   uint64_t stalled_tries = 0;  // Those that took so long to send that they got 408.
   uint64_t expired_tries = 0;  // Those that came after the guest's limit of keys, and got 410.
   uint64_t duplicates = 0;     // Requests sent again on purpose.
@@ -30,8 +31,9 @@ struct Counts {
   // Those of `timed_out` whose outcome was not learnt afterwards either.
   uint64_t unsettled = 0;
 
-  TERCET_FIELDS(sent, replies, verified, retries, stalled_tries, expired_tries, duplicates,
-                acknowledged, refused, wrong, lost, doubled, unverified, timed_out, unsettled)
+  TERCET_FIELDS(sent, replies, verified, retries, request_bytes, stalled_tries, expired_tries,
+                duplicates, acknowledged, refused, wrong, lost, doubled, unverified, timed_out,
+                unsettled)
 };
 
 struct Figures {

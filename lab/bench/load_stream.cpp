@@ -55,7 +55,8 @@ void LoadStream::send_due() {
     }
     next_ = arrivals_->next();
   }
-  if (next_ < run_.end.load()) timer_->set(next_);
+  if (next_ >= run_.end.load()) return;
+  timer_->set(run_.gather > 0ns ? round_up(next_, run_.gather) : next_);
 }
 
 void LoadStream::answered() {

@@ -23,6 +23,7 @@ struct BenchRun {
   bool overload = false;                       // Refusals are counted, and are no failure.
   uint64_t most_unanswered = kMostUnanswered;  // By one guest. A request beyond that is not sent.
   bool keeps_reply_times = false;
+  Duration gather{};  // See Plan.
 
   std::atomic<size_t> ready = 0;  // Streams that are waiting, and have opened their connections.
 

@@ -43,18 +43,23 @@ PaymentStream::PaymentStream(net::EventLoop& loop, BenchRun& run, load::Gateways
 PaymentStream::ExchangePointer PaymentStream::begin(Operation operation, RealTime intended) {
   ++highest_possible_seq_;
   load::Message message = workload_.message_for(operation);
-  message.headers += load::fresh_key_header(loop_.wall_time(), random_);
-  return std::make_shared<Exchange>(
-      Exchange{.operation = operation,
-               .message = std::make_shared<const load::Message>(std::move(message)),
-               .intended = intended,
-               .seen_before = verifier_.highest_seq(),
-               .hold = hold()});
+  if (options_.ordinary_headers) load::append_ordinary_headers(message.headers, random_);
+  message.headers += load::fresh_key_header(
+      options_.random_keys ? std::nullopt : std::optional(loop_.wall_time()), random_);
+  return std::make_shared<Exchange>(Exchange{.operation = operation,
+                                             .message = std::move(message),
+                                             .intended = intended,
+                                             .seen_before = verifier_.highest_seq(),
+                                             .hold = hold()});
+}
+
+std::shared_ptr<const load::Message> PaymentStream::message_of(const ExchangePointer& exchange) {
+  return {exchange, &exchange->message};
 }
 
 void PaymentStream::issue(RealTime intended) {
   const ExchangePointer exchange = begin(workload_.next(), intended);
-  auto message = exchange->message;
+  auto message = message_of(exchange);
   if (random_.chance(options_.asynchronous)) {
     load::Message asynchronous = *message;
     asynchronous.headers += "Prefer: respond-async\r\n";
@@ -87,7 +92,7 @@ void PaymentStream::on_first_response(const ExchangePointer& exchange, Ending en
   take(*exchange, response);
   if (!random_.chance(options_.duplicates / 2)) return;
   ++figures_.counts.duplicates;
-  if (exchange->message->body.empty() || random_.chance(0.8)) return repeat_later(exchange);
+  if (exchange->message.body.empty() || random_.chance(0.8)) return repeat_later(exchange);
   misuse_key(exchange);
 }
 
@@ -97,7 +102,7 @@ void PaymentStream::repeat_later(const ExchangePointer& exchange) {
 }
 
 void PaymentStream::repeat(const ExchangePointer& exchange, bool known_saved) {
-  caller_.insist(exchange->message, [=, this](Ending ending, const Response& response) {
+  caller_.insist(message_of(exchange), [=, this](Ending ending, const Response& response) {
     if (check_answered(*exchange, ending, response))
       return take_repeated(*exchange, response, known_saved);
     figures_.note_timeout("a repeat was never answered");
@@ -107,7 +112,7 @@ void PaymentStream::repeat(const ExchangePointer& exchange, bool known_saved) {
 
 void PaymentStream::settle(const ExchangePointer& exchange, bool known_saved) {
   if (exchange->answer || std::exchange(exchange->is_being_settled, true)) return;
-  settler_.insist(exchange->message, [=, this](Ending ending, const Response& response) {
+  settler_.insist(message_of(exchange), [=, this](Ending ending, const Response& response) {
     if (check_answered(*exchange, ending, response))
       return take_repeated(*exchange, response, known_saved);
     if (exchange->answer) return;
@@ -134,7 +139,7 @@ void PaymentStream::take_repeated(Exchange& exchange, const Response& response, 
 }
 
 void PaymentStream::misuse_key(const ExchangePointer& exchange) {
-  load::Message other = *exchange->message;
+  load::Message other = exchange->message;
   other.body += ' ';
   caller_.insist(std::make_shared<const load::Message>(std::move(other)),
                  [this, exchange](Ending ending, const Response& response) {
@@ -153,8 +158,8 @@ void PaymentStream::take(Exchange& exchange, const Response& response) {
   if (!exchange.answer) {
     count_reply();
     workload_.observe(exchange.operation, answer);
-    exchange.answer = answer;
-    return verifier_.add(exchange.operation, exchange.seen_before, std::move(answer));
+    exchange.answer = std::move(answer);
+    return verifier_.add(exchange.operation, exchange.seen_before, *exchange.answer);
   }
   if (answer == *exchange.answer) return;
   const auto seq = load::integer_field(answer.body, "seq");
@@ -170,6 +175,7 @@ void PaymentStream::wind_up() { repeat(begin({Verb::kTotal}, loop_.now()), false
 void PaymentStream::conclude() {
   verifier_.finish();
   figures_.counts.retries = caller_.retries();
+  figures_.counts.request_bytes = caller_.request_bytes();
   figures_.counts.stalled_tries = caller_.stalled_tries() + settler_.stalled_tries();
 }
 

@@ -17,6 +17,8 @@ struct PaymentOptions {
   double duplicates = 0.01;    // The share of requests that are sent twice.
   double asynchronous = 0.01;  // The share that ask only to be saved, and are collected later.
   uint64_t work = 0;  // For the guest to do in each request, in place of what the bodies ask.
+  bool random_keys = false;       // UUIDv4s, as payment SDKs send.
+  bool ordinary_headers = false;  // See load::append_ordinary_headers().
   Duration repeat_within = 1s;
   size_t opened_ahead = 0;                     // Connections to open before the run starts.
   uint64_t key_limit = GuestSpec{}.key_limit;  // How many replies the guest keeps.
@@ -37,7 +39,7 @@ class PaymentStream final : public LoadStream {
  private:
   struct Exchange {
     Operation operation;
-    std::shared_ptr<const load::Message> message;
+    load::Message message;
     RealTime intended;
     uint64_t seen_before = 0;
     std::optional<PaymentAnswer> answer;
@@ -51,6 +53,7 @@ class PaymentStream final : public LoadStream {
   void conclude() override;
 
   ExchangePointer begin(Operation operation, RealTime intended);
+  static std::shared_ptr<const load::Message> message_of(const ExchangePointer& exchange);
   void on_first_response(const ExchangePointer& exchange, load::Ending ending,
                          const Response& response);
   // `known_saved` if the guest must already have the input.

@@ -19,7 +19,7 @@ Result<PaymentsModel::Settings> PaymentsModel::Settings::from_environment(
     };
     if (!read("ACCOUNTS=", settings.accounts) || !read("BALANCE=", settings.balance) ||
         !read("STATE_MIB=", settings.state_mib) || settings.accounts == 0) {
-      return fail("--env {} needs a whole number: see docs/payments.md", line);
+      return fail("--env {} needs a whole number: see guests/payments/README.md", line);
     }
   }
   return settings;

@@ -1,4 +1,4 @@
-// What the payments guest must answer, written from docs/payments.md alone.
+// What the payments guest must answer, written from guests/payments/README.md alone.
 #pragma once
 
 #include <cstdint>

@@ -73,10 +73,10 @@ std::string Summary::describe() const {
                                 to_seconds(observed.duration)));
   line("replies per CPU-second", fmt::format("{:.0f}", replies_per_cpu_second));
   line("CPU-seconds",
-       fmt::format(
-           "hosts {:.1f}, gateways {:.1f}, controllers {:.1f}, etcd {:.1f}  (generator {:.1f})",
-           cost.host_cpu_seconds, cost.gateway_cpu_seconds, cost.controller_cpu_seconds,
-           cost.etcd_cpu_seconds, observed.generator_cpu_seconds));
+       fmt::format("hosts {:.1f}, gateways {:.1f}, controllers {:.1f}, archivers and etcd {:.1f}  "
+                   "(generator {:.1f})",
+                   cost.host_cpu_seconds, cost.gateway_cpu_seconds, cost.controller_cpu_seconds,
+                   cost.etcd_cpu_seconds, observed.generator_cpu_seconds));
   line("latency",
        fmt::format("p50 {:.1f} ms, p99 {:.1f} ms, p99.9 {:.1f} ms, longest {:.1f} ms", p50_ms,
                    p99_ms, p999_ms, to_milliseconds(observed.figures.latency.longest)));

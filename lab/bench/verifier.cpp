@@ -10,7 +10,7 @@ constexpr size_t kMaxWaiting = 2'000'000;
 
 }  // namespace
 
-void Verifier::add(const Operation& operation, uint64_t seen_before, PaymentAnswer answer) {
+void Verifier::add(const Operation& operation, uint64_t seen_before, const PaymentAnswer& answer) {
   const auto seq = static_cast<uint64_t>(load::integer_field(answer.body, "seq").value_or(0));
   if (seq == 0) {
     excuse_gap();
@@ -29,21 +29,26 @@ void Verifier::add(const Operation& operation, uint64_t seen_before, PaymentAnsw
                                                       seq, seen_before));
   }
   highest_seq_ = std::max(highest_seq_, seq);
-  waiting_.emplace(seq, Waiting{operation, std::move(answer)});
-  while (const auto next = waiting_.extract(ledger_.seq() + 1)) replay(next.mapped());
+  if (seq == ledger_.seq() + 1) {
+    replay(operation, answer);
+  } else {
+    waiting_.emplace(seq, Waiting{operation, answer});
+  }
+  while (const auto next = waiting_.extract(ledger_.seq() + 1))
+    replay(next.mapped().operation, next.mapped().answer);
   if (waiting_.size() > kMaxWaiting) finish();
 }
 
-void Verifier::replay(const Waiting& reply) {
-  if (reply.operation.verb == Verb::kAuthorize) {
-    const auto payment = load::integer_field(reply.answer.body, "payment");
+void Verifier::replay(const Operation& operation, const PaymentAnswer& answer) {
+  if (operation.verb == Verb::kAuthorize) {
+    const auto payment = load::integer_field(answer.body, "payment");
     if (payment) ledger_.learn_next_payment(*payment);
   }
-  const PaymentAnswer expected = ledger_.apply(reply.operation);
-  if (reply.answer == expected) return void(++figures_.counts.verified);
-  figures_.note_failure(&Counts::wrong,
-                        fmt::format("got {} {}, but the model says {} {}", reply.answer.status,
-                                    reply.answer.body, expected.status, expected.body));
+  const PaymentAnswer expected = ledger_.apply(operation);
+  if (answer == expected) return void(++figures_.counts.verified);
+  figures_.note_failure(
+      &Counts::wrong, fmt::format("got {} {}, but the model says {} {}", answer.status, answer.body,
+                                  expected.status, expected.body));
 }
 
 void Verifier::finish() {

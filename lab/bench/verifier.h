@@ -17,7 +17,7 @@ class Verifier {
   uint64_t highest_seq() const { return highest_seq_; }
 
   // The first reply to a request, which was first sent when highest_seq() was `seen_before`.
-  void add(const Operation& operation, uint64_t seen_before, PaymentAnswer answer);
+  void add(const Operation& operation, uint64_t seen_before, const PaymentAnswer& answer);
   // A request was given up, and the guest may have taken it. That would explain a gap.
   void excuse_gap() { gap_excused_ = true; }
   // No more replies will come.
@@ -29,7 +29,7 @@ class Verifier {
     PaymentAnswer answer;
   };
 
-  void replay(const Waiting& reply);
+  void replay(const Operation& operation, const PaymentAnswer& answer);
   void stop_replaying();
 
   PaymentsModel ledger_;

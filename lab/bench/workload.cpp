@@ -7,6 +7,9 @@ namespace {
 
 constexpr size_t kPaymentsRemembered = 4096;
 constexpr uint64_t kNoSuchPayment = 1'000'000'000'000;
+constexpr size_t kUsualHeaders = 320;  // With those that the stream adds.
+constexpr size_t kBareBody = 80;
+constexpr size_t kUsualBody = 560;
 constexpr double kMistakes = 0.005;
 constexpr double kExtraWork = 0.01;
 
@@ -60,7 +63,11 @@ void Workload::remember(std::vector<uint64_t>& payments, uint64_t payment) {
 
 load::Message Workload::message_for(const Operation& operation) {
   const auto& [verb, subject, other, amount] = operation;
-  load::Message message{.method = "POST", .headers = "Content-Type: application/json\r\n"};
+  load::Message message{.method = "POST"};
+  message.headers.reserve(kUsualHeaders);
+  message.headers = "Content-Type: application/json\r\n";
+  message.body.reserve(bodies_.profile() == BodyProfile::kBare ? kBareBody : kUsualBody);
+  const auto body = std::back_inserter(message.body);
   switch (verb) {
     case Verb::kBalance:
       return {.path = fmt::format("/balance/{}", subject)};
@@ -69,13 +76,13 @@ load::Message Workload::message_for(const Operation& operation) {
     case Verb::kTransfer:
     case Verb::kMalformed:  // Its amount is 0.
       message.path = "/transfer";
-      message.body =
-          fmt::format(FMT_COMPILE(R"({{"from":{},"to":{},"amount":{},)"), subject, other, amount);
+      fmt::format_to(body, FMT_COMPILE(R"({{"from":{},"to":{},"amount":{},)"), subject, other,
+                     amount);
       break;
     case Verb::kAuthorize:
       message.path = "/authorize";
-      message.body = fmt::format(FMT_COMPILE(R"({{"account":{},"merchant":{},"amount":{},)"),
-                                 subject, other, amount);
+      fmt::format_to(body, FMT_COMPILE(R"({{"account":{},"merchant":{},"amount":{},)"), subject,
+                     other, amount);
       break;
     case Verb::kCapture:
     case Verb::kVoid:
@@ -83,7 +90,7 @@ load::Message Workload::message_for(const Operation& operation) {
       message.path = verb == Verb::kCapture ? "/capture"
                      : verb == Verb::kVoid  ? "/void"
                                             : "/refund";
-      message.body = fmt::format(FMT_COMPILE(R"({{"payment":{},)"), subject);
+      fmt::format_to(body, FMT_COMPILE(R"({{"payment":{},)"), subject);
       break;
   }
   if (work_ != 0) {

@@ -4,8 +4,8 @@
 #include "common/base/json.h"
 #include "lab/cli/commands.h"
 #include "lab/cli/measuring.h"
-#include "lab/load/http2_pool.h"
 #include "lab/load/waiting.h"
+#include "platform/http/http2_pool.h"
 #include "tools/command/lab_commands.h"
 
 namespace tercet::cli {
@@ -15,6 +15,7 @@ struct BenchArguments {
   bench::Plan plan;
   std::string spread = "zipf";
   std::string bodies = "wide";
+  std::string headers = "few";
   std::string guests_dir;
   std::string reply_times;
   double start_at = 0;
@@ -22,6 +23,7 @@ struct BenchArguments {
   uint64_t pipeline = 1;
   uint32_t guests = 0;
   bool http2 = false;
+  bool with_token = false;
   bool passed_on = false;
   bool unmetered = false;
   bool audit = false;
@@ -43,6 +45,15 @@ bench::Plan complete_plan(const BenchArguments& arguments) {
                 : arguments.bodies == "large" ? bench::BodyProfile::kLarge
                 : arguments.bodies == "bare"  ? bench::BodyProfile::kBare
                                               : bench::BodyProfile::kFixed;
+  plan.payments.ordinary_headers = arguments.headers == "ordinary";
+  if (arguments.with_token) {
+    std::string& token = plan.payments.caller.bearer;
+    if (token.empty()) {
+      token =
+          fmt::format("sk_{:016x}{:016x}", load::Random::fresh_seed(), load::Random::fresh_seed());
+    }
+    plan.deployment.caller_token = token;
+  }
   plan.metered = !arguments.unmetered;
   plan.payments.caller.http.connections = arguments.connections;
   plan.payments.caller.http.pipeline = arguments.pipeline;
@@ -137,6 +148,8 @@ void add_guest_options(Command command, BenchArguments& arguments) {
                  "HOST,HOST,HOST[@GATEWAY] of the next guest, the busiest first");
   command.option("--guests-per-tenant", &plan.guests_per_tenant,
                  "0 leaves them all the operator's");
+  command.flag("--with-token", arguments.with_token,
+               "Give the guests a callers' token, and send it: that of --bearer, or a fresh one");
   command.option("--gateway", &plan.deployment.gateway, "Put all the guests on this gateway");
   command.option("--env", &plan.deployment.env, "K=V for the guests, such as STATE_MIB=64");
   add_timing_options(command, plan.deployment);
@@ -170,6 +183,13 @@ void add_load_options(Command command, BenchArguments& arguments) {
       .option("--bodies", &arguments.bodies,
               "200 bytes to 48 KiB, about 500 bytes, 2 to 8 KiB, or about 60 bytes")
       .one_of({"wide", "500", "large", "bare"});
+  command
+      .option(
+          "--headers", &arguments.headers,
+          "Only a key and the body's type, or also five lines as a merchant's server sends them")
+      .one_of({"few", "ordinary"});
+  command.flag("--random-keys", plan.payments.random_keys,
+               "Send UUIDv4s as idempotency keys, and not UUIDv7s");
   command.option("--work", &plan.payments.work,
                  "Make each request compute for about this many instructions");
   command.option("--duplicates", &plan.payments.duplicates, "The share of requests sent twice")
@@ -197,6 +217,8 @@ void add_load_options(Command command, BenchArguments& arguments) {
   command.flag("--http2", arguments.http2, "Speak HTTP/2, so that requests share connections");
   command.flag("--passed-on", arguments.passed_on,
                "Call each guest at a gateway that is not its own");
+  command.option("--gather", &plan.gather,
+                 "Send only so often, all that is due together, to save the generator's CPU");
   command.option("--threads", &plan.threads, "Of the generator; 0 to suit the rate");
   command.option("--seed", &plan.seed, "0 for a fresh one");
 }

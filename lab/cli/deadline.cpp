@@ -59,10 +59,8 @@ void print_curve(const deadline::Curve& curve) {
     fmt::print("This was too short to see slips as rare as the budget asks: raise --duration.\n");
   }
   if (curve.recommended_deadline_ms) {
-    fmt::print(
-        "\nThe cluster chooses its own deadline, which `tercet status` shows. If you fix one with "
-        "--deadline, give {:g}ms or more.\n",
-        *curve.recommended_deadline_ms);
+    fmt::print("\nGive the controllers --deadline {:g}ms or more.\n",
+               *curve.recommended_deadline_ms);
   } else {
     fmt::print("\nNo deadline keeps within half of the budget. Look for a slow host or disk.\n");
   }

@@ -101,7 +101,7 @@ void add_plan(Command root) {
   command.option("--data-mib", &guest.data_mib, "Each guest's quota of files");
   command.option("--key-limit", &guest.key_limit, "How many idempotency keys keep their replies");
   command.option("--key-history", &guest.key_history,
-                 "Room for older keys, which get 410. A UUIDv7 needs none");
+                 "Room reserved for older keys. From the default up, it grows to 100 million");
   command.option("--program-mib", &program_mib, "What its module takes once it is translated");
   command.option("--mips", &scenario.demand.mips, "Each guest's million instructions a second");
   command.option("--duration", &scenario.duration, "How long to run, on paper");

@@ -21,7 +21,7 @@ func serve(handler http.Handler) error {
 	if err != nil {
 		return err
 	}
-	return http.Serve(listener, handler)
+	return http.Serve(listener, withAwait(handler))
 }
 
 func newTransport() http.RoundTripper { return http.DefaultTransport }

@@ -42,11 +42,8 @@ func hostCheckInput() uint32
 //go:wasmimport tercet mark_work
 func hostMarkWork(count uint32)
 
-//go:wasmimport tercet mark_exclusive
-func hostMarkExclusive(isExclusive uint32)
-
-//go:wasmimport tercet report_work
-func hostReportWork(report uint32)
+//go:wasmimport tercet watch_rest
+func hostWatchRest()
 
 //go:wasmimport tercet memory_mib
 func hostMemoryMiB() uint32
@@ -75,6 +72,10 @@ func hostWatchTimers()
 //go:noescape
 func hostTakeTimer(buffer unsafe.Pointer, capacity uint32) int32
 
+//go:wasmimport tercet waiting_webhook
+//go:noescape
+func hostWaitingWebhook(after unsafe.Pointer, afterSize uint32, buffer unsafe.Pointer, capacity uint32) int32
+
 //go:wasmimport tercet failed_webhook
 //go:noescape
 func hostFailedWebhook(after unsafe.Pointer, afterSize uint32, buffer unsafe.Pointer, capacity uint32) int32
@@ -86,7 +87,8 @@ func hostSecret(name unsafe.Pointer, nameSize uint32, buffer unsafe.Pointer, cap
 const (
 	kindSave      = 3
 	kindTimer     = 4
-	kindWorkQuery = 5
+	kindRestQuery = 6
+	kindWoken     = 7
 	maxBody       = 16 << 20
 )
 
@@ -97,12 +99,13 @@ const (
 )
 
 var refusals = map[int64]error{
-	-3: errors.New("tercet: a header is malformed, or there is an empty or second Idempotency-Key"),
-	-4: errors.New("tercet: a call may have 16 MiB of body and 16 KiB of headers at most"),
-	-5: errors.New("tercet: a call needs a method other than CONNECT, and an http or https URL"),
-	-6: errors.New("tercet: too many calls, or bytes of them, are still unanswered"),
-	-8: errors.New("tercet: the call was not sent, since the store is full: delete some keys, or raise --data-mib"),
-	-9: ErrInTransaction,
+	-3:  errors.New("tercet: a header is malformed, or there is an empty or second Idempotency-Key"),
+	-4:  errors.New("tercet: a call may have 16 MiB of body and 16 KiB of headers at most"),
+	-5:  errors.New("tercet: a call needs a method other than CONNECT, and an http or https URL"),
+	-6:  errors.New("tercet: too many calls, or bytes of them, are still unanswered"),
+	-8:  errors.New("tercet: the call was not sent, since the store is full: delete some keys, or raise --data-mib"),
+	-9:  ErrInTransaction,
+	-10: ErrStopping,
 }
 
 type event struct {
@@ -114,7 +117,8 @@ type event struct {
 // From the word to save on.
 var isSaving atomic.Bool
 
-// The question about work fits in this. It must take no memory, since it is put to a full guest.
+// The events about rest fit in this. They must take no memory, since a full guest gets them too.
+// Nor may the word to save, or a collection could let a job run before it is refused its calls.
 var smallEvent [32]byte
 
 // nextEvent does not wait, as that would stop every goroutine. Only one goroutine may call it.
@@ -133,7 +137,7 @@ func nextEvent() (event, bool) {
 		buffer = make([]byte, size)
 	}
 	hostRead(unsafe.Pointer(&raw), unsafe.Pointer(&buffer[0]), size)
-	if raw.kind == kindWorkQuery {
+	if raw.kind == kindRestQuery || raw.kind == kindWoken || raw.kind == kindSave {
 		return event{id: raw.id, kind: raw.kind}, true
 	} else if int(size) <= len(smallEvent) {
 		buffer = bytes.Clone(buffer)
@@ -172,6 +176,11 @@ func takeTimer(_ []byte, _ string, buffer []byte) int32 {
 	return hostTakeTimer(unsafe.Pointer(unsafe.SliceData(buffer)), uint32(len(buffer)))
 }
 
+func waitingWebhook(_ []byte, after string, buffer []byte) int32 {
+	return hostWaitingWebhook(unsafe.Pointer(unsafe.StringData(after)), uint32(len(after)),
+		unsafe.Pointer(unsafe.SliceData(buffer)), uint32(len(buffer)))
+}
+
 func failedWebhook(_ []byte, after string, buffer []byte) int32 {
 	return hostFailedWebhook(unsafe.Pointer(unsafe.StringData(after)), uint32(len(after)),
 		unsafe.Pointer(unsafe.SliceData(buffer)), uint32(len(buffer)))
@@ -205,6 +214,8 @@ func openListener() (net.Listener, error) {
 		return nil, err
 	}
 	defer file.Close()
-	startWatchdog()
+	if err := watchEvents(); err != nil {
+		return nil, err
+	}
 	return net.FileListener(file)
 }

@@ -2,7 +2,6 @@ package tercet
 
 import (
 	"net"
-	"sync"
 	"time"
 )
 
@@ -22,32 +21,30 @@ func (own listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	beginServing()
-	countConnection()
-	return connection{accepted.(*net.TCPConn), new(sync.Once)}, nil
+	return connection{accepted.(*net.TCPConn)}, nil
 }
 
-// A write never waits. So a deadline for it could only throw away the reply to work that has been
-// done, as it would after any long pause of the cluster.
-type connection struct {
-	*net.TCPConn
-	closing *sync.Once
-}
-
-func (own connection) Close() error {
-	own.closing.Do(func() { openConnections.Add(-1) })
-	return own.TCPConn.Close()
-}
+type connection struct{ *net.TCPConn }
 
 func (own connection) Read(buffer []byte) (int, error) {
 	size, err := own.TCPConn.Read(buffer)
 	if size > 0 {
 		noteInput()
-		enterWork(0)
 	}
 	return size, err
 }
 
+// A write never waits. So a deadline for it could only throw away the reply to work that has been
+// done, as it would after any long pause of the cluster.
 func (connection) SetWriteDeadline(time.Time) error { return nil }
+
+// A request comes whole, so a deadline for reading could only close an idle connection, and its timer
+// would keep the program from rest. One in the past is how net/http interrupts a read.
+func (own connection) SetReadDeadline(deadline time.Time) error {
+	if time.Until(deadline) > 0 {
+		deadline = time.Time{}
+	}
+	return own.TCPConn.SetReadDeadline(deadline)
+}
 
 func (own connection) SetDeadline(deadline time.Time) error { return own.SetReadDeadline(deadline) }

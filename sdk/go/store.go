@@ -17,10 +17,9 @@ var (
 	ErrFull       = errors.New("tercet: the store is full: delete some keys, or raise --data-mib")
 	ErrDamaged    = errors.New("tercet: /data/tercet.store is damaged: restore a backup")
 	ErrBadWebhook = errors.New("tercet: a webhook is too large, or its URL, headers or signing key are malformed")
+	ErrBadCall    = errors.New("tercet: a stored call's name, method, URL, headers, timeout or room is not allowed")
 	// A crash would drop the transaction, and could not take back the call or the inner transaction.
 	ErrInTransaction = errors.New("tercet: a transaction must end before a call or another transaction")
-	// What it has read may be out of date. Run it again.
-	ErrStale = errors.New("tercet: the transaction waited, and the other program of an upgrade ran meanwhile")
 )
 
 // The stages of a transaction, as the host is told them.
@@ -39,7 +38,7 @@ const (
 // How many bytes of keys and values Keys reads ahead.
 const scanRoom = 1024
 
-var storeErrors = map[int32]error{-2: ErrTooLarge, -3: ErrFull, -4: ErrDamaged, -5: ErrBadWebhook, -6: ErrStale}
+var storeErrors = map[int32]error{-2: ErrTooLarge, -3: ErrFull, -4: ErrDamaged, -5: ErrBadWebhook, -7: ErrBadCall}
 
 var store struct {
 	sync.Mutex
@@ -56,9 +55,10 @@ var store struct {
 // A Tx reads and writes the store, until the function that it was given to returns. Its reads see
 // its own writes. A read panics with ErrDamaged or ErrTooLarge if it cannot tell the answer.
 type Tx struct {
-	writes      int
-	isCommitted bool
-	hasEnded    bool
+	writes   int
+	hasEnded bool
+	past     *snapshot // What a scan reads until it writes.
+	sawPast  bool      // A read has met something that has been written since.
 }
 
 // Transact runs body on the guest's key-value store, which outlives any crash and any upgrade. See
@@ -67,38 +67,22 @@ type Tx struct {
 //
 // Transactions run one at a time, and body must not wait for anything. Other goroutines' calls and
 // replies wait for its end. Outside Tercet the store is in memory, and begins empty.
-func Transact(body func(*Tx) error) (err error) {
+func Transact(body func(*Tx) error) error {
 	if isInTransaction() {
 		return ErrInTransaction
 	}
-	yieldToResult()
 	store.Lock()
 	store.isOpen.Store(true)
-	onTransaction()
 	markTransaction(reading)
 	store.writes = store.writes[:0]
 	tx := &Tx{}
 	defer func() {
 		tx.hasEnded, store.visited.isKnown = true, false
-		if result := markTransaction(noTransaction); result != 0 && !tx.isCommitted {
-			err = storeErrors[result]
-		}
+		markTransaction(noTransaction)
 		store.isOpen.Store(false)
 		store.Unlock()
 	}()
 	return runAndCommit(tx, body)
-}
-
-// True from when a call's result is read until the goroutine that made the call runs.
-var hasUntakenResult atomic.Bool
-
-// The first commit after a result may use the store's reserve, so the caller must go before any
-// timer. Once in 61 turns, the scheduler resumes a goroutine that has just yielded.
-func yieldToResult() {
-	for turns := 0; turns < 2 && hasUntakenResult.Load(); turns++ {
-		runtime.Gosched()
-	}
-	hasUntakenResult.Store(false)
 }
 
 //go:noinline
@@ -109,16 +93,17 @@ func runAndCommit(tx *Tx, body func(*Tx) error) error {
 	if result := storeCommit(store.writes); result != 0 {
 		return storeErrors[result]
 	}
-	tx.isCommitted = true
 	return nil
 }
 
 // Whether this goroutine is the one with the open transaction. Only its stack can say.
 func isInTransaction() bool {
-	if !store.isOpen.Load() {
-		return false
-	}
-	entry := reflect.ValueOf(runAndCommit).Pointer()
+	return store.isOpen.Load() && isCalledBy(runAndCommit)
+}
+
+// Whether this goroutine is within the function.
+func isCalledBy(function any) bool {
+	entry := reflect.ValueOf(function).Pointer()
 	name := runtime.FuncForPC(entry).Name()
 	var callers [64]uintptr
 	for skip := 0; ; skip += len(callers) {
@@ -136,17 +121,23 @@ func isInTransaction() bool {
 
 // Get returns a copy of the key's value, and whether there is one.
 func (tx *Tx) Get(key string) ([]byte, bool) {
+	if value, hasChanged := tx.pastValue(key); hasChanged {
+		if value == nil {
+			return nil, false
+		}
+		return copyOf(value), true
+	}
 	if visited := &store.visited; visited.isKnown && visited.key == key && !tx.hasEnded {
 		return copyOf(visited.value), true
 	}
-	value, isFound := tx.read(storeGet, key)
-	return copyOf(value), isFound
+	if value, isFound := tx.read(storeGet, key); isFound {
+		return copyOf(value), true
+	}
+	return nil, false
 }
 
+// It is never nil, so an empty signing key that was read from the store is not taken for none.
 func copyOf[Text string | []byte](text Text) []byte {
-	if len(text) == 0 {
-		return nil
-	}
 	bytes := make([]byte, len(text))
 	copy(bytes, text)
 	return bytes
@@ -161,6 +152,14 @@ func (tx *Tx) Delete(key string) { tx.write(0, key, nil, deletion) }
 // Keys gives visit the keys that begin with prefix and are not before from, in the order of their
 // bytes, for as long as it returns true. It may read and write meanwhile.
 func (tx *Tx) Keys(prefix, from string, visit func(key string) bool) {
+	if tx.readsPast() {
+		tx.pastKeys(prefix, from, visit)
+	} else {
+		tx.presentKeys(prefix, from, visit)
+	}
+}
+
+func (tx *Tx) presentKeys(prefix, from string, visit func(key string) bool) {
 	for from = max(prefix, from); ; from += "\x00" {
 		found, isFound := tx.read(scanAhead, from)
 		if !isFound {
@@ -217,6 +216,9 @@ func (tx *Tx) write(kind uint64, key string, value []byte, markedSize uint32) {
 	tx.checkOpen()
 	if tx.writes++; tx.writes == 1 {
 		markTransaction(writing)
+	}
+	if kind == 0 && len(snapshots) > 0 {
+		tx.keepForSnapshots(key, markedSize == deletion)
 	}
 	store.visited.isKnown = false
 	store.writes = binary.LittleEndian.AppendUint64(store.writes, uint64(markedSize)<<32|kind|uint64(min(len(key), 1<<24-1)))

@@ -7,26 +7,17 @@ import (
 	"maps"
 )
 
-// Stands in for the host's store in go run and go test. It has no limits, and is not fast.
+// Stands in for the host's store in go run and go test. It is never full, and is not fast.
 var stored = map[string]string{}
 
 // A deleted key has nil.
 func parseWrites(writes []byte, wanted uint32) map[string][]byte {
 	parsed := map[string][]byte{}
-	for len(writes) > 0 {
-		keySize, valueSize := binary.LittleEndian.Uint32(writes), binary.LittleEndian.Uint32(writes[4:])
-		kind := keySize >> 24 << 24
-		keySize -= kind
-		key := string(writes[8:][:keySize])
-		writes = writes[8+keySize:]
-		var value []byte
-		if valueSize != deletion {
-			value, writes = writes[:valueSize], writes[valueSize:]
-		}
+	forEachWrite(writes, func(kind uint32, key string, value []byte) {
 		if kind == wanted {
 			parsed[key] = value
 		}
-	}
+	})
 	return parsed
 }
 
@@ -49,6 +40,9 @@ func give(text string, isFound bool, buffer []byte) int32 {
 }
 
 func storeGet(writes []byte, key string, buffer []byte) int32 {
+	if isTooLarge(writes) {
+		return tooLarge
+	}
 	if value, isWritten := parseWrites(writes, 0)[key]; isWritten {
 		return give(string(value), value != nil, buffer)
 	}
@@ -57,6 +51,9 @@ func storeGet(writes []byte, key string, buffer []byte) int32 {
 }
 
 func storeScan(writes []byte, from string, buffer []byte) int32 {
+	if isTooLarge(writes) {
+		return tooLarge
+	}
 	first, isFound := "", false
 	for key := range apply(writes, 0, maps.Clone(stored)) {
 		if key >= from && (!isFound || key < first) {
@@ -67,11 +64,17 @@ func storeScan(writes []byte, from string, buffer []byte) int32 {
 	return give(string(sizes)+first, isFound, buffer)
 }
 
-func onTransaction() {}
-
 func markTransaction(uint32) int32 { return 0 }
 
 func storeCommit(writes []byte) int32 {
+	if refusal := refusalOfCommit(writes); refusal != 0 {
+		return refusal
+	}
+	forEachWrite(writes, func(kind uint32, _ string, value []byte) {
+		if kind == callWrite {
+			go parseCall(value)()
+		}
+	})
 	apply(writes, 0, stored)
 	apply(writes, timerWrite, timers)
 	return 0

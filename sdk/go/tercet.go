@@ -6,6 +6,7 @@
 package tercet
 
 import (
+	"errors"
 	"net"
 	"net/http"
 )
@@ -25,7 +26,7 @@ func Serve(handler http.Handler) error {
 }
 
 // Listen returns the listener on which the guest's requests arrive, for an http.Server of
-// your own. Its connections ignore deadlines for writing, since no write waits.
+// your own. Its connections ignore timeouts, since a request comes whole and no write waits.
 // Outside Tercet it listens on the port in the variable PORT, or else on 8080.
 func Listen() (net.Listener, error) { return listen() }
 
@@ -68,18 +69,23 @@ func Go(work func()) {
 	}()
 }
 
-// OnStop is for a program with jobs in the background. Without it an upgrade waits until every
-// goroutine rests, and those begun since the first request have ended. It is refused if they never do.
+// OnStop is for a program with jobs in the background. Without it an upgrade waits until no goroutine
+// can run or awaits a time, and is refused if that never comes. With it no sleep or timer holds an
+// upgrade up, so begin other work with Go.
 //
-// It has stop called as soon as no request is open, before any function of OnUpgrade. That must
-// have the jobs end, and wait for them:
+// It has stop called once no request or call is open, or at the time limit if only calls are. That
+// comes before any function of OnUpgrade, and must have the jobs end, and wait for them:
 //
 //	tercet.OnStop(func() error { close(quit); jobs.Wait(); return nil })
 //
-// A call that has left still gets its response meanwhile. A new one does not, so a job must begin
-// none. If stop returns an error, or the new program fails to start, this program and its jobs go on
-// as if stop had never been called. A second call replaces the first.
+// A call that has left still gets its response meanwhile. Until stop returns, a call that any other
+// goroutine begins is not sent, and fails with ErrStopping. If stop returns an error, or the new program
+// fails to start, this program and its jobs go on as if stop had never been called. A second call
+// replaces the first.
 func OnStop(stop func() error) { onStop(stop) }
+
+// ErrStopping is the error of a call that a job began too late: see OnStop.
+var ErrStopping = errors.New("tercet: the call was not sent, since the program is stopping for an upgrade")
 
 // Ready says that the program has started. An upgrade to it stands from here on. Until then a crash
 // brings the old program back, no request comes, and no call leaves. So call it after a migration,

@@ -17,13 +17,18 @@ const (
 	timerWrite         = 1 << 24
 	webhookWrite       = 2 << 24
 	failedWebhookWrite = 3 << 24
+	callWrite          = 4 << 24
 )
 
+// It is added to the size of a timer's name.
+const hasResult = 1 << 24
+
 // A Timer is committed with a transaction, and outlives a crash, an upgrade and a restore. See
-// docs/timers.md.
+// docs/store.md.
 type Timer struct {
 	Name    string
 	Payload []byte
+	Result  *Result // Nil unless it ends a [Call].
 }
 
 // SetTimer replaces any timer of that name, which may have 256 bytes.
@@ -54,9 +59,13 @@ func runDueTimer(handle func(*Tx, Timer) error) {
 		if !isDue {
 			return nil
 		}
-		nameEnd := 4 + binary.LittleEndian.Uint32(taken)
-		timer = Timer{string(taken[4:nameEnd]), bytes.Clone(taken[nameEnd:])}
+		nameSize := binary.LittleEndian.Uint32(taken)
+		nameEnd := 4 + nameSize%hasResult
+		timer = Timer{Name: string(taken[4:nameEnd]), Payload: bytes.Clone(taken[nameEnd:])}
 		tx.CancelTimer(timer.Name)
+		if nameSize >= hasResult {
+			timer = timerOfResult(timer.Payload)
+		}
 		return handle(tx, timer)
 	})
 	if err != nil {
@@ -64,30 +73,31 @@ func runDueTimer(handle func(*Tx, Timer) error) {
 	}
 }
 
-// A Webhook is posted until it gets a status of 2xx, always with the same Idempotency-Key. See
-// docs/webhooks.md.
+// A Webhook is posted until it gets a status of 2xx, always with the same Webhook-Id. See
+// docs/partners.md.
 type Webhook struct {
 	URL        string
 	Header     http.Header
 	Body       []byte
-	SigningKey []byte        // If it has one, each attempt is signed as Standard Webhooks says.
+	SigningKey []byte        // Unless it is nil, it signs each attempt. An empty one fails the commit.
 	RetryFor   time.Duration // It is given up after so long. Zero means three days.
 }
 
+// The host takes no bytes for no key, and refuses this.
+const emptySigningKey = "whsec_"
+
 // SendWebhook has Tercet send it once the transaction has committed. Outside Tercet none is sent.
 func (tx *Tx) SendWebhook(webhook Webhook) {
-	var headers bytes.Buffer
-	webhook.Header.Write(&headers)
-	seconds := min(max(math.Ceil(webhook.RetryFor.Seconds()), 0), math.MaxUint32)
-	sizes := binary.LittleEndian.AppendUint32(make([]byte, 0, 16), uint32(seconds))
-	for _, size := range []int{len(webhook.URL), headers.Len(), len(webhook.SigningKey)} {
-		sizes = binary.LittleEndian.AppendUint32(sizes, uint32(size))
+	if webhook.SigningKey != nil && len(webhook.SigningKey) == 0 {
+		webhook.SigningKey = []byte(emptySigningKey)
 	}
-	value := bytes.Join([][]byte{sizes, []byte(webhook.URL), headers.Bytes(), webhook.SigningKey, webhook.Body}, nil)
+	seconds := min(max(math.Ceil(webhook.RetryFor.Seconds()), 0), math.MaxUint32)
+	value := pack([]uint32{uint32(seconds)}, []byte(webhook.URL), linesOf(webhook.Header, nil), webhook.SigningKey, webhook.Body)
 	tx.write(webhookWrite, "", value, uint32(len(value)))
 }
 
-// A FailedWebhook was given up. It stays in the store until it is resent or discarded.
+// A FailedWebhook was given up, or is still to be delivered. One that was given up stays in the store
+// until it is resent or discarded.
 type FailedWebhook struct {
 	ID         string
 	Attempts   int
@@ -99,8 +109,17 @@ type FailedWebhook struct {
 // FailedWebhooks gives visit those whose ID is after the given one, for as long as it returns true.
 // It does not see this transaction's writes.
 func (tx *Tx) FailedWebhooks(after string, visit func(FailedWebhook) bool) {
+	tx.visitWebhooks(failedWebhook, after, visit)
+}
+
+// WaitingWebhooks does the same for those that are still to be delivered.
+func (tx *Tx) WaitingWebhooks(after string, visit func(FailedWebhook) bool) {
+	tx.visitWebhooks(waitingWebhook, after, visit)
+}
+
+func (tx *Tx) visitWebhooks(next func([]byte, string, []byte) int32, after string, visit func(FailedWebhook) bool) {
 	for {
-		found, isFound := tx.read(failedWebhook, after)
+		found, isFound := tx.read(next, after)
 		if !isFound {
 			return
 		}
@@ -113,8 +132,8 @@ func (tx *Tx) FailedWebhooks(after string, visit func(FailedWebhook) bool) {
 	}
 }
 
-// ResendWebhook sends one that was given up again, under the same ID and for as long as at first.
+// ResendWebhook sends one at once, under the same ID, and has it retried for as long as at first.
 func (tx *Tx) ResendWebhook(id string) { tx.write(failedWebhookWrite, id, nil, 0) }
 
-// DiscardWebhook removes one that was given up.
+// DiscardWebhook removes one. No further attempt is made, though one may be under way.
 func (tx *Tx) DiscardWebhook(id string) { tx.write(failedWebhookWrite, id, nil, deletion) }

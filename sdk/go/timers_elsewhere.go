@@ -5,6 +5,7 @@ package tercet
 import (
 	"encoding/binary"
 	"math"
+	"strings"
 	"time"
 )
 
@@ -30,7 +31,11 @@ func takeTimer(_ []byte, _ string, buffer []byte) int32 {
 		return noKey
 	}
 	payload := timers[first][8:]
-	taken := string(binary.LittleEndian.AppendUint32(nil, uint32(len(first)))) + first + payload
+	nameSize := uint32(len(first))
+	if strings.HasPrefix(first, resultPrefix) {
+		nameSize += hasResult
+	}
+	taken := string(binary.LittleEndian.AppendUint32(nil, nameSize)) + first + payload
 	if len(taken) <= len(buffer) {
 		retry := uint64(time.Now().Add(time.Second).UnixNano())
 		timers[first] = string(binary.LittleEndian.AppendUint64(nil, retry)) + payload
@@ -39,3 +44,5 @@ func takeTimer(_ []byte, _ string, buffer []byte) int32 {
 }
 
 func failedWebhook([]byte, string, []byte) int32 { return noKey }
+
+func waitingWebhook([]byte, string, []byte) int32 { return noKey }

@@ -18,32 +18,6 @@ const (
 	longestTimeout = time.Minute
 )
 
-// These are about a connection, and the connection is the gateway's.
-func isGatewaysHeader(name string) bool {
-	switch name {
-	case "Connection", "Content-Length", "Expect", "Host", "Keep-Alive", "Proxy-Connection", "Te", "Trailer",
-		"Transfer-Encoding", "Upgrade":
-		return true
-	}
-	return false
-}
-
-// In the order of their names, as net/http sends them.
-func linesOfCall(header http.Header) string {
-	names := make([]string, 0, 16)
-	for name := range header {
-		if isToken(name) && !isGatewaysHeader(name) {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	lines := make([]byte, 0, 256)
-	for _, name := range names {
-		lines = appendHeader(lines, name, header[name])
-	}
-	return string(lines)
-}
-
 type transport struct{}
 
 func newTransport() http.RoundTripper { return transport{} }
@@ -66,18 +40,13 @@ func (transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		method = http.MethodGet
 	}
 	url := request.URL.Scheme + "://" + request.URL.Host + escapedBeyondASCII(request.URL.RequestURI())
-	result, err := call(limit.Done(), method, url, linesOfCall(request.Header), body, int64(timeout))
+	result, err := call(limit.Done(), method, url, string(linesOf(request.Header, isGatewaysHeader)), body, int64(timeout))
 	if err != nil {
 		return nil, err
 	}
-	mayWrite := method != http.MethodGet && method != http.MethodHead
-	onAnyCall()
-	if mayWrite {
-		defer beginWritingCall().end()
-	}
-	if mayWrite && (!isSaving.Load() || isJobAmidSave()) {
-		unbooked.Store(result, limit)
-		defer unbooked.Delete(result)
+	if method != http.MethodGet && method != http.MethodHead {
+		noteUnbooked(result, limit)
+		defer forgetUnbooked(result)
 	}
 	var ended event
 	select {
@@ -95,7 +64,6 @@ func (transport) RoundTrip(request *http.Request) (*http.Response, error) {
 			ended = <-result
 		}
 	}
-	hasUntakenResult.Store(false)
 	if ended.status == 0 && limit.hasPassed() {
 		return nil, limit.failure()
 	}
@@ -178,10 +146,6 @@ func responseOf(result event, request *http.Request) (*http.Response, error) {
 	}}
 	all.body.Reset(result.body)
 	all.response.Body = &all.body
-	for lines, spare := string(result.headers), all.values[:]; lines != ""; {
-		var name, value string
-		name, value, lines = cutHeader(lines)
-		spare = addHeader(all.response.Header, name, value, spare)
-	}
+	addHeaders(all.response.Header, result.headers, all.values[:])
 	return &all.response, nil
 }

@@ -22,7 +22,7 @@ const (
 var watchdog struct {
 	timer    *time.Timer
 	hasInput atomic.Bool // Since the last check.
-	isDozing atomic.Bool // Its pause is over busyPause.
+	isDozing atomic.Bool // Its pause is over busyPause, or it is stopped.
 }
 
 var startWatchdog = sync.OnceFunc(func() {
@@ -36,6 +36,13 @@ func noteInput() {
 	if watchdog.isDozing.Swap(false) {
 		watchdog.timer.Reset(busyPause)
 	}
+}
+
+// The host takes a wait with no timeout for rest, so the watchdog's own timer must be out of the way.
+// Whatever next wakes the program comes with a request or an event, and so starts it again.
+func stopWatchdog() {
+	watchdog.timer.Stop()
+	watchdog.isDozing.Store(true)
 }
 
 func watchForStarvation() {

@@ -4,6 +4,7 @@
 //   POST /v1/refunds    likewise, but it is never answered
 //   POST /hold          likewise, but it is answered at the next /release
 //   POST /echo          answers with its body
+//   GET  /client        answers with its X-Forwarded-For
 //   GET  /counts        a line "NUMBER COUNT" for each that it has taken
 //   POST /v1/topups     traps
 //   POST /v1/payouts    ends the program
@@ -86,6 +87,8 @@ int main(void) {
     if (tercet_equals(request.target, "/hold")) hold(&request);
     if (tercet_equals(request.target, "/release")) release(&request);
     if (tercet_equals(request.target, "/echo")) echo(&request);
+    if (tercet_equals(request.target, "/client"))
+      tercet_reply(request.id, 200, TERCET_TEXT(""), tercet_header(&request, "X-Forwarded-For"));
     if (tercet_equals(request.target, "/counts")) list_counts(&request);
     if (tercet_equals(request.target, "/redirect")) redirect(&request);
     if (tercet_equals(request.target, "/headers")) send_many_headers(&request);

@@ -271,6 +271,12 @@ class Clients(ClusterTest):
         self.assertEqual([each.result().status for each in waiting], [504] * 9)
         self.assertEqual(self.ask(nginx, "/g/shop/counts", token=TOKEN).status, 200)
 
+    def test_a_guest_is_told_its_clients_address_and_not_what_that_claims(self):
+        self.await_guest("shop")
+        for proxy in self.proxies.values():
+            reply = self.ask(proxy, "/g/shop/client", token=TOKEN, headers={"X-Forwarded-For": "192.0.2.44"})
+            self.assertEqual(reply.body, b"127.0.0.1")
+
     def test_a_guest_cannot_have_a_proxy_send_another_request(self):
         self.await_guest("shop")
         for proxy in self.proxies.values():

@@ -6,18 +6,15 @@ add_library(slow_reads MODULE EXCLUDE_FROM_ALL slow_reads.c)
 add_library(small_disk MODULE EXCLUDE_FROM_ALL small_disk.c)
 add_dependencies(tests calendar_ahead slow_reads small_disk)
 
-# They stand for the releases of formats 3 and 4: they neither read nor write a later one.
+# It stands for the last release: it neither reads nor writes the newest format.
 tercet_program(last_release ${PROJECT_BINARY_DIR}/last-release EXCLUDE_FROM_ALL
                ${PROJECT_SOURCE_DIR}/src/common/base/format.cpp)
-target_compile_definitions(last_release PRIVATE TERCET_FORMATS_UNKNOWN=2)
-tercet_program(format4_release ${PROJECT_BINARY_DIR}/format4-release EXCLUDE_FROM_ALL
-               ${PROJECT_SOURCE_DIR}/src/common/base/format.cpp)
-target_compile_definitions(format4_release PRIVATE TERCET_FORMATS_UNKNOWN=1)
-add_dependencies(tests last_release format4_release)
+target_compile_definitions(last_release PRIVATE TERCET_FORMATS_UNKNOWN=1)
+add_dependencies(tests last_release)
 
 tercet_python_tests(cluster)
 
-# With real builds of those releases, the tests above take them. This keeps the stand-in tested.
+# With a real build of that release, the tests above take it. This keeps the stand-in tested.
 if(last-release IN_LIST optional_suites)
   add_test(NAME cluster.rolling_upgrade.from_the_stand_in
            COMMAND Python3::Interpreter -B -m unittest --verbose test_rolling_upgrade.RollingUpgrade

@@ -33,7 +33,7 @@ class Bucket(http.server.ThreadingHTTPServer):
     def __init__(self):
         super().__init__(("127.0.0.1", 0), self.Handler)
         self.objects = {}
-        self.failure = lambda method, name: None  # Gives a status, to fail that request.
+        self.failure = lambda method, name: None  # Gives a status, or one and a body, to fail that request.
         self.first_page_is_empty = False
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -42,8 +42,8 @@ class Bucket(http.server.ThreadingHTTPServer):
 
     def answer(self, method, url, sent):
         name = url.path.removeprefix("/bucket").removeprefix("/a1/")
-        if status := self.failure(method, name):
-            return status, b""
+        if failure := self.failure(method, name):
+            return failure if isinstance(failure, tuple) else (failure, b"")
         if method == "PUT":
             self.objects[name] = sent
         elif method == "DELETE":
@@ -66,7 +66,7 @@ class BucketTest(SiteTest):
         self.addCleanup(self.bucket.shutdown)
         self.enterContext(mock.patch.dict(os.environ, AWS_ACCESS_KEY_ID="id", AWS_SECRET_ACCESS_KEY="secret",
                                           no_proxy="127.0.0.1"))
-        self.start(hosts=7, s3_url=f"http://127.0.0.1:{self.bucket.server_port}/bucket")
+        self.start(hosts=7, archivers=1, s3_url=f"http://127.0.0.1:{self.bucket.server_port}/bucket")
         self.commands["a1"].append("--close-every=1s")
         self.launch("a1")
 
@@ -81,7 +81,12 @@ class BucketTest(SiteTest):
         wait_until("S3 has the catalog", lambda: seen.add(self.bucket.objects.get("catalog")) or len(seen) > 3)
 
     def restore_from_s3(self):
+        """The till must await its review, which this then ends."""
         self.lose_site()
         shutil.rmtree(self.archive_of("a1"))
         self.open_new_site("a1")
-        return self.cluster.run("restore", "--site", "--force", check=False)
+        restored = self.cluster.run("restore", "--site", "--force", check=False)
+        self.assertEqual(self.cluster.guest("till")["hold"], "review", restored.stderr)
+        self.assertIn("till is restored, and may not know all calls", restored.stdout)
+        self.cluster.run("calls", "till", "--release")
+        return restored

@@ -80,6 +80,15 @@ def await_checkpoint(cluster, host):
     wait_until(f"{host} has stored a checkpoint", lambda: snapshots() != before)
 
 
+def order_snapshot(cluster, name):
+    """A large guest would otherwise put its first one off for minutes."""
+    def is_ordered():
+        guest = cluster.guest(name)
+        path = f"/v1/hosted/{guest['id']}/snapshot"
+        return cluster.admin(guest["gateway"], "POST", path, {}).status == 200
+    wait_until("a snapshot is ordered", is_ordered)
+
+
 def back_up(cluster, host):
     """A copy of the host's disk as of one instant."""
     copy = cluster.folder / f"{host}.backup"

@@ -22,11 +22,14 @@ def damage_between_leaders(cluster, *keys):
 
 
 class GoingBack(ShopTest):
-    def copy(self, *parts):
-        """Of the cluster's folder, such as "etcd" and "controllers"."""
-        self.cluster.kill("e1", *self.cluster.ids("c"))
+    def keep(self, *parts):
+        """Copies parts of the cluster's folder, such as "etcd" and "hosts". Their nodes must be down."""
         for part in parts:
             shutil.copytree(self.cluster.folder / part, self.cluster.folder / f"old-{part}")
+
+    def copy(self, *parts):
+        self.cluster.kill("e1", *self.cluster.ids("c"))
+        self.keep(*parts)
         self.cluster.up()
 
     def put_back(self, *parts):
@@ -45,11 +48,6 @@ class GoingBack(ShopTest):
         done = self.cluster.run("rebuild", "--dir", self.cluster.folder, "--json", *flags, check=False)
         self.assertTrue(done.stdout, done.stderr)
         return json.loads(done.stdout)["guests"]
-
-    def await_remembered(self, key):
-        """No command waits for a controller's own disk."""
-        file = self.cluster.folder / "controllers/c1/lasting"
-        wait_until(f"c1 has saved {key}", lambda: key.encode() in file.read_bytes())
 
     def await_reason(self, name, words):
         wait_until(f"the status says {words}", lambda: words in self.cluster.guest(name)["reason"])

@@ -47,7 +47,7 @@ class NotifierCases:
         self.merchant = self.enterContext(Merchant())
         key = self.cluster.folder / "signing.txt"
         key.write_bytes(b"whsec_" + base64.b64encode(SIGNING_KEY) + b"\r\n")
-        self.cluster.run("deploy", "shop", self.MODULE, *self.FLAGS, "--restart-on-crash", "--overlap", f"--secret=signing={key}",
+        self.cluster.run("deploy", "shop", self.MODULE, *self.FLAGS, "--restart-on-crash", f"--secret=signing={key}",
                          f"--env=HOOKS={self.merchant.origin}/hook", "--env=VERSION=1", "--allow-call", self.merchant.origin)
 
     def ask(self, path, body="", status=200):
@@ -65,6 +65,15 @@ class NotifierCases:
         for body, _, headers in self.merchant.posts:
             signed = f"{headers['Webhook-Id']}.{headers['Webhook-Timestamp']}.{body}".encode()
             self.assertEqual(headers["Webhook-Signature"], "v1," + base64.b64encode(hmac.digest(SIGNING_KEY, signed, "sha256")).decode())
+
+    def test_an_empty_signing_key_is_refused_and_a_webhook_with_none_still_has_its_id(self):
+        self.start_notifier()
+        for path in ("/empty", "/missing"):
+            self.ask("/sign", self.merchant.origin + path, status=400)
+        self.ask("/send", self.merchant.origin + "/hook")
+        self.merchant.await_post("")
+        (_, _, headers), = self.merchant.posts
+        self.assertEqual((headers["Webhook-Id"], headers["Webhook-Signature"]), (headers["Idempotency-Key"], None))
 
     def test_timers_send_signed_webhooks_that_are_retried_given_up_and_resent(self):
         self.start_notifier()
@@ -89,13 +98,15 @@ class NotifierCases:
         self.assertEqual(self.ask("/failed"), "")
         self.assert_each_has_one_key_and_is_signed("moved fired", "retried fired", "brief fired", "faulty fired")
 
-    def test_an_upgrade_serves_new_requests_while_the_old_program_awaits_its_partner(self):
+    def test_an_upgrade_is_refused_while_the_old_program_awaits_its_partner(self):
         self.start_notifier()
         self.assertEqual(self.ask("/charge", self.merchant.origin + "/quick"), "1 1")
         with concurrent.futures.ThreadPoolExecutor() as pool:
             slow = pool.submit(self.ask, "/charge", self.merchant.origin + "/held")
             wait_until("the slow call has left", lambda: len(self.merchant.posts) == 2)
-            self.cluster.run("upgrade", "shop", "--env=VERSION=2")
-            self.assertEqual(self.ask("/charge", self.merchant.origin + "/quick"), "2 2")
+            self.assertRefused(self.cluster.run("upgrade", "shop", "--env=VERSION=2", "--time-limit=1s", check=False), "did not finish")
+            self.assertEqual(self.ask("/charge", self.merchant.origin + "/quick"), "2 1")
             self.merchant.answering.set()
             self.assertEqual(slow.result(), "3 1")
+        self.cluster.run("upgrade", "shop", "--env=VERSION=2")
+        self.assertEqual(self.ask("/charge", self.merchant.origin + "/quick"), "4 2")

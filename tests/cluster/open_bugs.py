@@ -1,4 +1,4 @@
-"""Marks the test of a bug that is still open. The README lists these.
+"""Marks the test of a bug that is still open. docs/known-issues.md lists these.
 
 Such a test is expected to fail, so its suite passes while the bug is there, and fails once the bug is gone and the mark is not.
 Only `demand` may fail in it. Any other failure means that the scene was not set, and fails the suite.

@@ -67,7 +67,7 @@ class SiteTest(TillTest):
 
     def lose_site(self):
         self.end(*self.commands)
-        for part in ("hosts", "etcd", "controllers"):
+        for part in ("hosts", "etcd"):
             shutil.rmtree(self.cluster.folder / part)
 
     def open_new_site(self, *archivers):
@@ -90,6 +90,10 @@ class SiteTest(TillTest):
 
     def restore(self, *flags, name="till"):
         return self.cluster.run("restore", name, "--from-archive", *flags, check=False)
+
+    def await_counting(self):
+        wait_until("each archiver that is up has heard its peers", lambda: all(
+            each["counts"] for each in self.cluster.status()["archivers"] if each["state"] == "up"))
 
     def assertRestores(self, payments, *flags):
         done = self.restore(*flags)

@@ -93,8 +93,8 @@ class Access(ClusterTest):
         status = self.ask(leader, "GET /v1/status", self.tokens["ann"]).json
         guest = self.ask(leader, "GET /v1/guests/anns", self.tokens["ann"]).json
         self.assertEqual(status, {"guests": [guest], "site": self.cluster.status()["site"]})
-        self.assertCountEqual(guest, "name tenant url host_name state reason timing release module"
-                                     " revision upgrading slowed awaits_review secrets instance left_out restored_from".split())
+        self.assertCountEqual(guest, "name tenant feed shard url host_name state reason timing release module"
+                                     " revision upgrading slowed awaits_review hold secrets instance left_out restored_from".split())
         self.assertEqual(json.loads(self.run_as("ann", "status", "--json").stdout), status)
 
     def test_a_tenant_cannot_ask_for_what_would_let_it_watch_its_neighbours(self):

@@ -28,6 +28,8 @@ class Archive(ShopTest):
         shutil.rmtree(cluster.folder / "archive" / "a2")
         cluster.up()
         cluster.run("restore", "--site")
+        self.assertEqual([guest["hold"] for guest in cluster.status()["guests"]], ["possible-loss", "none"])
+        cluster.run("calls", "shop", "--release")
 
         self.assertEqual([guest["name"] for guest in cluster.status()["guests"]], ["shop", "strict"])
         own = request("GET", cluster.nodes["c1"]["admin_url"] + "/v1/tenants/acme/quota", token=token)
@@ -139,7 +141,7 @@ class Archive(ShopTest):
         wait_until("the archiver has heard", lambda: cluster.status()["archivers"][0]["bytes"] > stored)
         self.destroy_site()
         cluster.up()
-        cluster.run("restore", "--site")
+        cluster.run("restore", "--site", "--accept-loss")
         statuses = [request("POST", url + "/charge", {"card": 1, "amount": 5}, fresh_key(), token).status
                     for token in ("first", "second")]
         self.assertEqual(statuses, [401, 200])
@@ -233,11 +235,11 @@ class Stops(ShopTest):
     def test_a_stop_waits_for_what_was_confirmed_while_the_archiver_was_down(self):
         cluster = self.start(hosts=6, archivers=1)
         cluster.deploy("ledger")
+        cluster.deploy("other")
         cluster.kill("a1")
         self.assertEqual(self.pay(), 1)
         self.assertRefused(cluster.run("stop", "ledger", "--yes", check=False), "archivers lack", "--force")
         self.assertEqual(self.pay(), 2)
-        cluster.deploy("other")
         cluster.run("stop", "other", "--yes", "--force")
 
         cluster.up()
@@ -252,7 +254,7 @@ class Rebuilds(ShopTest):
         shutil.rmtree(self.cluster.folder / "etcd")
         (self.cluster.folder / "etcd").mkdir(mode=0o700)
 
-    def test_a_guest_that_is_forced_back_to_a_lower_epoch_still_calls_and_is_archived(self):
+    def test_a_rebuild_that_is_forced_does_not_go_behind_the_archive(self):
         cluster = self.start(hosts=5, archivers=1)
         self.open_shop("shop", "--on=h1,h2,h3")
         guest = cluster.guest("shop")["id"]
@@ -275,5 +277,6 @@ class Rebuilds(ShopTest):
         cluster.run("rebuild", "--dir", cluster.folder, "--lost=h1,h2", f"--force={guest}")
         key = fresh_key()
         self.assertEqual(self.charge(4, key).status, 200)
+        self.assertEqual(len(set().union(*self.bank.keys.values())), 4)
         cluster.run("restore", "shop", "--from-archive", "--replace")
         self.assertEqual((self.charge(4, key).status, len(self.bank.keys[4])), (200, 1))

@@ -1,7 +1,6 @@
 """The archivers of a set keep each other's copies of stopped guests whole."""
 
 import os
-import re
 import shutil
 import time
 
@@ -52,9 +51,9 @@ class EmptyDisks(RefillTest):
         self.empty("a1")
         self.launch("a3")
         self.launch("a1")
-        self.await_line("a1", "fetched the stopped guest till from a3")
+        self.await_line("a1", "guest till from a3")
         self.assertTrue(self.is_refilling("a1"))
-        self.assertRefused(self.restore(), "1 of the 3 archivers")
+        self.assertRefused(self.restore(), "0 of the 3 archivers")
         self.launch("a2")
         self.restart("a1")
         self.end("a2")
@@ -88,7 +87,7 @@ class EmptyDisks(RefillTest):
         self.empty("a1")
         self.launch("a1")
         rolled = cluster.run("roll", "--machine=m2", "--run=false", "--patience=1s", check=False)
-        self.assertRefused(rolled, "a1 has yet to fetch")
+        self.assertRefused(rolled, "a1 has started, and counts only once it has heard a2")
 
 
 class MissedEvents(RefillTest):
@@ -117,80 +116,52 @@ class MissedEvents(RefillTest):
             self.cluster.admin(archiver, "PUT", "/v1/fault", {"cut_etcd": True})
         self.cluster.run("stop", "till", "--yes")
         self.replace_disks_at_a_new_site()
-        self.assertRestores(1)
+        self.assertRestores(1, "--accept-loss")
 
-    def test_an_earlier_copy_of_its_own_folder_is_no_witness_after_etcd_is_lost(self):
-        cluster = self.start(hosts=3, archivers=3)
-        cluster.deploy("till")
-        self.await_archived()
-        self.end("a1")
-        shutil.copytree(self.archive_of("a1"), cluster.folder / "old")
-        self.launch("a1")
-        self.end("a3")
+    def go_back_to_an_earlier_folder(self):
+        """Only a2 is left with the second payment."""
+        self.start(hosts=3, archivers=3).deploy("till", "payments", "--archive=all")
         self.pay()
-        key = "/tercet/state/last-blocks/a1"
-        before = self.etcd().items(key)
-        cluster.run("stop", "till", "--yes")
-        wait_until("etcd has a later mark", lambda: self.etcd().items(key) != before)
-        self.end("a1", "a2")
-        mark = re.compile(f"{key}.{{1,8}}{self.etcd().items(key)[key][0].decode()}".encode(), re.DOTALL)
-        wait_until("c1 has saved it", lambda: any(
-            mark.search(file.read_bytes()) for file in cluster.folder.glob("controllers/**/lasting")))
-        self.end(*self.commands)
-        for part in ("etcd", "hosts", "archive/a1"):
-            shutil.rmtree(cluster.folder / part)
-        (cluster.folder / "old").rename(self.archive_of("a1"))
-        self.launch("e1", "c1")
-        self.launch(*cluster.ids("g"), *cluster.ids("h"), "a1", "a3")
-        self.assertRefused(self.restore(), "1 of the 3 archivers")
-        self.launch("a2")
-        self.assertRestores(1)
-
-    def test_an_earlier_copy_of_its_own_folder_is_no_witness(self):
-        self.start(hosts=3, archivers=3).deploy("till")
         self.await_archived()
         self.end("a1")
         shutil.copytree(self.archive_of("a1"), self.cluster.folder / "old")
-        self.launch("a1")
+        self.restart("a1")
         self.end("a3")
-        self.pay()
+        self.assertEqual(self.pay(), 2)
         self.cluster.run("stop", "till", "--yes")
-        wait_until("etcd has its mark", lambda: self.etcd().items("/tercet/state/last-blocks/a1"))
         self.end("a2")
         self.empty("a1")
         (self.cluster.folder / "old").rename(self.archive_of("a1"))
+
+    def check_that_a_restore_waits_for_a2(self, words="0 of the 3 archivers"):
+        self.assertRefused(self.restore(), words)
+        self.restart("a2")
+        self.await_counting()
+        self.assertRestores(2)
+
+    def test_an_earlier_copy_of_its_own_folder_is_no_witness(self):
+        self.go_back_to_an_earlier_folder()
         self.launch("a1", "a3")
-        self.assertRefused(self.restore(), "1 of the 3 archivers")
-        self.launch("a2")
-        self.assertRestores(1)
+        self.check_that_a_restore_waits_for_a2()
 
-    def test_nor_is_its_first_folder_after_it_ran_on_an_empty_one(self):
-        def mark():
-            return self.etcd().items("/tercet/state/last-blocks/a1")
+    def test_an_earlier_copy_of_its_own_folder_is_no_witness_after_the_site_is_lost(self):
+        self.go_back_to_an_earlier_folder()
+        self.lose_site()
+        self.open_new_site("a1", "a3")
+        self.check_that_a_restore_waits_for_a2("most archivers must answer")
 
-        self.start(hosts=3, archivers=3).deploy("till", "payments", "--archive=all")
-        for _ in range(100):
-            self.pay()
-        self.await_archived()
-        wait_until("etcd has its mark", lambda: any(int(block) for block, _ in mark().values()))
-        self.end("a1")
-        of_first = mark()
-        shutil.copytree(self.archive_of("a1"), self.cluster.folder / "first")
-        self.empty("a1")
-        self.launch("a1")
-        self.await_archived()
-        self.end("a3")
+    def test_a_running_guests_history_outlasts_disks_that_are_emptied_in_turn(self):
+        self.start(hosts=3, archivers=3).deploy("till", "payments", "--retention-hours=1")
         self.pay()
-        self.cluster.run("stop", "till", "--yes")
-        wait_until("the new folder has set the mark", lambda: mark() != of_first)
-
-        self.end("a2")
-        self.empty("a1")
-        (self.cluster.folder / "first").rename(self.archive_of("a1"))
-        self.launch("a1", "a3")
-        self.assertRefused(self.restore(), "1 of the 3 archivers")
-        self.launch("a2")
-        self.assertRestores(101)
+        moment = int(time.time()) + 1
+        wait_until("the moment is past", lambda: time.time() > moment + 1)
+        self.pay()
+        self.cluster.run("restore", "till", "--from-archive", "--replace")  # No gateway has that log now.
+        for archiver in ("a1", "a2", "a3"):
+            self.await_archived()
+            self.empty(archiver)
+            self.restart(archiver)
+        self.assertRestores(1, "--replace", time.strftime("--until=%Y-%m-%dT%H:%M:%SZ", time.gmtime(moment)))
 
     def test_a_refill_keeps_the_history_that_its_source_missed(self):
         cluster = self.start(hosts=3, archivers=3)
@@ -210,6 +181,8 @@ class MissedEvents(RefillTest):
         self.end("a2")
         self.launch("a3")
         self.await_line("a3", "fetched the stopped guest till from a1")
+        self.forget("a2")
+        self.await_counting()
         self.assertRestores(1, time.strftime("--until=%Y-%m-%dT%H:%M:%SZ", time.gmtime(moment)))
 
 
@@ -262,8 +235,12 @@ class Scrubbing(RefillTest):
         wait_until("it has replaced the other's log", lambda: not any(file.exists() for file in of_till))
         self.await_catalogs("a1", 1)
         self.lose_site()
-        self.open_new_site("a1")
-        self.assertRestores(1, "--force")
+        self.empty("a2")
+        self.empty("a3")
+        self.open_new_site("a1", "a2", "a3")
+        self.cluster.run("restore", "till", "--from-archive", "--force")
+        self.cluster.run("calls", "till", "--release")
+        self.assertEqual(self.pay(), 2)
         self.cluster.run("restore", "other", "--from-archive", "--force")
 
 
@@ -280,6 +257,9 @@ class Ledgers(LargeLedgerTest, RefillTest):
         [pages] = self.archive_of("a1").glob("pages-*")
         pages.unlink()
         self.restart("a1")
-        self.end("a2", "a3")
+        self.empty("a2")
+        self.empty("a3")
+        self.launch("a2", "a3")
         cluster.run("restore", "books", "--from-archive", "--force")
+        cluster.run("calls", "books", "--release")
         self.check_ledger(PAYMENTS)

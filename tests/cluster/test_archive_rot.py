@@ -1,10 +1,6 @@
 """No command gives up a guest's copies on its hosts while the archive's has rotted unnoticed."""
 
-import contextlib
 import os
-import pathlib
-import re
-from concurrent.futures import ThreadPoolExecutor
 
 from harness import wait_until
 from ledgers import LARGE, PAYMENTS, LargeLedgerTest
@@ -15,7 +11,7 @@ class RotInTheOnlyArchive(LargeLedgerTest):
     def open_archived_ledger(self, *flags):
         cluster = self.start(hosts=7, archivers=1)
         self.open_ledger("--archive=all", *flags)
-        cluster.run("restore", "books", "--from-archive", "--replace")  # So the archive has a snapshot.
+        cluster.run("restore", "books", "--from-archive", "--replace", "--force")  # So the archive has a snapshot.
         self.ask("/fill/100")
         # Another guest's restore has the journal closed.
         cluster.deploy("other", "payments", "--archive=all")
@@ -60,7 +56,7 @@ class RotInTheOnlyArchive(LargeLedgerTest):
     def test_a_replacement_mends_a_block_before_it_halts_the_original(self):
         self.open_archived_ledger(*LARGE)
         self.rot("pages-*")
-        self.insist_on("restore", "books", "--from-archive", "--replace")
+        self.cluster.run("restore", "books", "--from-archive", "--replace", "--force")
         self.check_ledger(PAYMENTS + 100)
 
     def test_a_paused_guest_whose_copy_cannot_be_mended_is_not_stopped(self):
@@ -74,41 +70,29 @@ class RotInTheOnlyArchive(LargeLedgerTest):
 
 
 class BrokenFetches(LargeLedgerTest, SiteTest):
-    def links_to_hosts(self):
-        """The archiver's: each one's host, by its socket."""
-        ports = {int(re.search(r"--listen.[\d.]+:(\d+)", " ".join(self.commands[host]))[1]): host
-                 for host in self.cluster.ids("h")}
-        own = set()
-        for descriptor in pathlib.Path(f"/proc/{self.cluster.pid('a1')}/fd").iterdir():
-            with contextlib.suppress(OSError):
-                own.add(os.readlink(descriptor))
-        rows = map(str.split, pathlib.Path("/proc/net/tcp").read_text().splitlines()[1:])
-        return {row[9]: host for row in rows
-                if f"socket:[{row[9]}]" in own and (host := ports.get(int(row[2][-4:], 16)))}
-
     def test_an_archiver_fetches_rotten_pages_again_if_their_host_restarts(self):
         cluster = self.start(hosts=3, archivers=1)
         self.open_ledger(*LARGE)
-        cluster.run("restore", "books", "--from-archive", "--replace")  # So the archive has a snapshot.
+        cluster.run("restore", "books", "--from-archive", "--replace", "--force")  # So the archive has a snapshot.
         self.await_archived()
         self.end("a1")
         [pages] = self.archive_of("a1").glob("pages-*")
-        for part in range(1, 8):
-            flip_a_bit(pages, pages.stat().st_size * part // 8 + 100)
+        sound = pages.read_bytes()
+        places = [len(sound) * part // 8 + 100 for part in range(1, 8)]
+        for place in places:
+            flip_a_bit(pages, place)
+        # Pages then take several round trips after their snapshot. With a longer delay no snapshot would come in time.
         for host in cluster.ids("h"):
             cluster.run("inject", host, "--delay=100ms", "--peer=a1")
+        older = set(self.archive_of("a1").glob("snapshot-*"))
         self.launch("a1")
-        links = {}
-        wait_until("it has the snapshot, and asks for pages",
-                   lambda: links.update(self.links_to_hosts()) or len(links) >= 2)
-        # It turns to another host at once, and may be done before this one is up.
-        with ThreadPoolExecutor() as pool:
-            restart = pool.submit(self.launch, [*links.values()][-1])
-            wait_until("it asks for both again", lambda: links.update(self.links_to_hosts()) or len(links) >= 4)
-            restart.result()
-        wait_until("it has them", lambda: not self.links_to_hosts())
+        wait_until("it has a new snapshot, and asks for its pages",
+                   lambda: any(not file.suffix for file in set(self.archive_of("a1").glob("snapshot-*")) - older))
+        self.launch(*cluster.ids("h"))
+        # Some of the places hold no page.
+        wait_until("it has put pages back", lambda: any(pages.read_bytes()[place] == sound[place] for place in places))
         self.await_archived()
         self.lose_site()
         self.open_new_site("a1")
-        cluster.run("restore", "books", "--from-archive")
+        cluster.run("restore", "books", "--from-archive", "--accept-loss")
         self.check_ledger(PAYMENTS)

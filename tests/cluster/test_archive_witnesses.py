@@ -1,5 +1,7 @@
 """An archiver vouches only for a log that it has whole, and only among those who confirmed it."""
 
+import shutil
+
 from harness import wait_until
 from sites import SiteTest, flip_a_bit
 
@@ -33,6 +35,7 @@ class DamagedJournals(SiteTest):
         flip_a_bit(self.journal, self.middle)
         self.check_that_only_force_restores()
         self.assertEqual(self.restore("--force").returncode, 0)
+        self.cluster.run("calls", "till", "--release")
         self.assertGreater(self.pay(), 1)
 
     def test_nor_is_it_if_a_cut_of_power_has_lost_the_mark(self):
@@ -81,38 +84,44 @@ class DamagedModules(SiteTest):
 
 
 class Rosters(SiteTest):
-    def test_a_set_of_too_many_needs_most_of_them_all(self):
-        cluster = self.start(hosts=3, archivers=6)
-        self.launch(*cluster.ids("a"), flags=["--set=one"])
-        cluster.deploy("till", "payments", "--archive=all")
-        self.pay()
-        self.await_archived()
-        self.end("a1", "a2")
-        self.pay()
-        self.lose_site()
-        self.open_new_site()
-        self.launch("a1", "a2", flags=["--set=one"])
-        self.assertRefused(self.restore(), "2 of the 6 archivers")
-        self.launch("a3", "a4", flags=["--set=one"])
-        self.assertRestores(2)
-
-    def test_an_archiver_that_was_replaced_is_no_witness(self):
+    def open_till_on_three_of_six(self):
         cluster = self.start(hosts=3, archivers=6)
         self.forget("a4", "a5", "a6")
-        self.launch("a1", "a2", "a3", flags=["--set=one"])
         cluster.deploy("till", "payments", "--archive=all")
         self.await_archived()
-        self.forget("a3")
-        self.launch("a4", flags=["--set=one"])
-        wait_until("it has a4", lambda: "a4" in cluster.guest("till")["archive"]["archivers"])
-        self.end("a2")
-        self.pay()
+        return cluster
+
+    def test_archivers_that_a_full_set_had_no_room_for_are_no_witnesses(self):
+        self.open_till_on_three_of_six()
+        self.launch("a4", "a5", "a6", flags=["--set=set1"])
         self.end("a1")
-        self.launch("a2", flags=["--set=one"])
         self.pay()
         self.lose_site()
         self.open_new_site()
-        self.launch("a1", "a3", flags=["--set=one"])
-        self.assertRefused(self.restore(), "1 of the 3 archivers")
-        self.launch("a4", flags=["--set=one"])
-        self.assertRestores(2)
+        self.launch("a1", "a4", "a5", "a6", flags=["--set=set1"])
+        self.assertRefused(self.restore(), "most archivers")
+        self.launch("a2", "a3")
+        self.forget("a4", "a5", "a6")
+        self.await_counting()
+        self.assertRestores(1)
+
+    def test_an_archiver_that_was_replaced_is_no_witness_beside_one_that_missed_that(self):
+        cluster = self.open_till_on_three_of_six()
+        self.end("a1")
+        shutil.copytree(self.archive_of("a1"), cluster.folder / "old")
+        self.launch("a1")
+        self.forget("a3")
+        self.launch("a4", flags=["--set=set1"])
+        wait_until("it has a4", lambda: "a4" in cluster.guest("till")["archive"]["archivers"])
+        self.await_archived()
+        self.end("a1")
+        self.pay()
+        self.lose_site()
+        shutil.rmtree(self.archive_of("a1"))
+        (cluster.folder / "old").rename(self.archive_of("a1"))
+        self.open_new_site("a1", "a3")
+        self.assertRefused(self.restore(), "most archivers")
+        self.launch("a2", "a4", flags=["--set=set1"])
+        self.forget("a3")
+        self.await_counting()
+        self.assertRestores(1)

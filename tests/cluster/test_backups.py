@@ -72,7 +72,7 @@ class Backups(ClusterTest):
 
     def test_an_upload_may_be_as_large_as_the_quota_allows_and_no_larger(self):
         token = self.cluster.admin("c1", "POST", "/v1/tenants/large/token").json["token"]
-        url = f"{self.cluster.nodes['c1']['admin_url']}/v1/uploads/state.0.{2300 << 20}"
+        url = f"{self.cluster.nodes['c1']['admin_url']}/v1/uploads/state.0.{4000 << 20}"
         self.assertProblem(request("PUT", url, b"x", token=token), 413)
         self.cluster.admin("c1", "PUT", "/v1/tenants/large/quota", {"max_guest_data_mib": 1024})
         self.assertEqual(request("PUT", url, b"x", token=token).status, 204)

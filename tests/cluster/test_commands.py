@@ -37,6 +37,14 @@ class WithoutACluster(ClusterTest):
 class Commands(ClusterTest):
     SHARED = {"hosts": 5, "gateways": 2, "slots": 2}
 
+    def test_output_that_cannot_be_written_is_an_error(self):
+        self.deploy("shop")
+        for flags in ([], ["--json"]):
+            with open("/dev/full", "wb") as full:
+                done = subprocess.run([TERCET, "status", "--cluster", self.cluster.file, *flags], stdout=full,
+                                      stderr=subprocess.PIPE, text=True, timeout=PATIENCE, check=False)
+            self.assertEqual((done.returncode, done.stderr), (1, "tercet status: cannot write its output\n"))
+
     def test_status_names_every_process_and_guest(self):
         url = self.deploy("shop")
         found = tercet("status", "--json", env={"TERCET_CLUSTER": str(self.cluster.file)})
@@ -192,7 +200,7 @@ class UpAndDown(ClusterTest):
         fixed = ["--slots=12", "--port=8080", "--etcd-members=3", "--machines=2", "--bind=127.0.0.2",
                  "--client-tls", "--no-tls", "--insecure", "--hosts=2", "--gateways=1",
                  "--controllers=1", "--transfer-mib=50", "--zones=3", "--archivers=0",
-                 "--s3-url=http://127.0.0.1:1/bucket", "--call-proxy=http://127.0.0.1:1"]
+                 "--s3-url=http://127.0.0.1:1/bucket", "--call-proxy=http://127.0.0.1:1", "--shared-disk"]
         changing = ["--tenant-call=https://a.test", "--tenant-domain=b.test", "--tick=9ms",
                     "--delay=1ms", "--grace=30ms", "--deadline=12ms", "--slip-burst=400",
                     "--slip-refill=20000ms"]

@@ -14,3 +14,6 @@ class ForkJobs(ChoiceTest):
 
     def test_so_is_one_whose_overdue_step_makes_no_call(self):
         self.assertEqual(self.fork_a_payroll("--env=DAWDLES=1"), ["1", "2"])
+
+    def test_so_is_one_whose_fastest_seat_makes_a_call_long_before_the_others(self):
+        self.assertEqual(self.fork_a_payroll(late_hosts=("h1", "h2")), ["1", "2"])

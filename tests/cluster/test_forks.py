@@ -3,6 +3,7 @@
 import concurrent.futures
 import datetime
 import json
+import shutil
 import signal
 
 from harness import fresh_key, request, tercet, uuid7, wait_until, wasm
@@ -141,8 +142,14 @@ class Forks(ShopTest):
         cluster = self.start(hosts=3, archivers=3)
         self.open_shop("shop")
         self.await_archived()
+        cluster.run("stop", "shop", "--yes")
         cluster.kill("a1", "a2")
-        self.assertTrue(cluster.report("restore", "shop", "--from-archive", "--replace", "--force")["awaits_review"])
+        self.assertRefused(cluster.run("restore", "shop", "--from-archive", "--force", check=False), "empty folders")
+        for archiver in ("a1", "a2"):
+            shutil.rmtree(cluster.folder / "archive" / archiver)
+        cluster.up()
+        self.assertRefused(cluster.run("restore", "shop", "--from-archive", check=False), "1 of the 3 archivers")
+        self.assertTrue(cluster.report("restore", "shop", "--from-archive", "--force")["awaits_review"])
 
 
 class LostGateways(ShopTest):

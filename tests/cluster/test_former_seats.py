@@ -49,7 +49,7 @@ class FormerSeats(ClusterTest):
         def is_refused_with_a_reason():
             with contextlib.suppress(OSError):
                 self.assertNotEqual(request("GET", url + "/balance/1").status, 200)
-            return "etcd is older" in cluster.run("status", "--json", check=False).stdout
+            return "older than its archive" in cluster.run("status", "--json", check=False).stdout
         wait_until("it says why it does not serve", is_refused_with_a_reason)
         self.assertProblem(request("GET", url + "/balance/1"), 503)
 

@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import wait_until
+from harness import wait_until, wasm
 from sites import SiteTest
 
 
@@ -10,6 +10,21 @@ class FormerSites(SiteTest):
     def change_site(self, *archivers):
         self.lose_site()
         self.open_new_site(*archivers)
+
+    def switch_site(self, old, new):
+        """The archiver goes along, and each site keeps its other disks."""
+        folder = self.cluster.folder
+        self.end(*self.commands)
+        for part in ("hosts", "etcd"):
+            (folder / part).rename(folder / f"{old}-{part}")
+            if (folder / f"{new}-{part}").exists():
+                (folder / f"{new}-{part}").rename(folder / part)
+        self.open_new_site("a1")
+
+    def open_till(self):
+        self.start(hosts=3, archivers=1).deploy("till", "payments", "--archive=all")
+        self.assertEqual(self.pay(), 1)
+        return self.cluster
 
     def names(self):
         return [guest["name"] for guest in self.cluster.status()["guests"]]
@@ -27,19 +42,35 @@ class FormerSites(SiteTest):
         cluster.run("restore", "--site")
         wait_until("ann's token works", lambda: self.as_ann("status").returncode == 0)
 
-    def test_a_lost_guest_whose_name_another_has_had_is_only_named(self):
-        cluster = self.start(hosts=3, archivers=1)
+    def test_a_lost_guest_keeps_its_name_until_it_is_discarded(self):
+        cluster = self.open_till()
+        number = cluster.guest("till")["id"]
+        self.change_site("a1")
+        self.assertRefused(cluster.run("deploy", "till", wasm("payments"), check=False), f"tercet discard {number} --force")
+        cluster.run("discard", number, "--force")
         cluster.deploy("till", "payments", "--archive=all")
+        self.change_site("a1")
+        cluster.run("restore", "--site")
         self.assertEqual(self.pay(), 1)
-        self.change_site("a1")
-        cluster.deploy("till")
-        cluster.run("stop", "till", "--yes")
-        self.change_site("a1")
-        said = cluster.run("restore", "--site").stderr
+
+    def test_a_guest_that_was_discarded_does_not_come_back_with_a_site(self):
+        cluster = self.open_till()
+        number = cluster.guest("till")["id"]
+        self.end(*self.commands)
+        for part in ("etcd", "hosts/h1", "hosts/h2"):
+            shutil.rmtree(cluster.folder / part)
+        self.assertIn("tercet discard", self.rebuild_site())
+        wait_until("it is discarded", lambda: cluster.run("discard", number, "--force", check=False).returncode == 0)
+        self.switch_site("rebuilt", "standby")
+        cluster.run("restore", "--site")
         self.assertEqual(self.names(), [])
-        self.assertIn("--force brings it back", said)
-        cluster.run("restore", "--site", "--force")
-        self.assertEqual(self.pay(), 2)
+
+    def test_a_new_site_starts_no_guest_before_its_archivers_have_joined(self):
+        cluster = self.open_till()
+        self.change_site()
+        self.assertIn(b"--no-archive", cluster.admin("c1", "PUT", "/v1/tenants/ann/quota", {"max_guests": 3}).body)
+        self.launch("a1")
+        self.assertRefused(cluster.run("deploy", "till", wasm("payments"), check=False), "nobody has stopped")
 
     def test_an_archiver_that_missed_a_rebuild_revives_no_stopped_guest(self):
         cluster = self.start(hosts=3, archivers=6)
@@ -48,11 +79,10 @@ class FormerSites(SiteTest):
         other = min(set(cluster.ids("a")) - set(cluster.guest("till")["archive"]["archivers"]))
         self.end(other)
         self.as_ann("status")
-        self.launch(other, flags=["--close-every=1s"])  # Its copy of the site is now the latest.
-        self.await_catalogs(other, 1)
         self.end(*self.commands)
         shutil.rmtree(cluster.folder / "etcd")
         self.launch("e1", "c1", *cluster.ids("g"), *set(cluster.ids("a")) - {other})
+        wait_until("it is forgotten", lambda: cluster.run("forget", other, check=False).returncode == 0)
         rebuild = self.begin("rebuild", "--hosts=3", "--wait=1s")
         wait_until("hosts may join", lambda: self.etcd().items("/tercet/state/rebuilding"))
         self.launch(*cluster.ids("h"))
@@ -63,22 +93,24 @@ class FormerSites(SiteTest):
         cluster.run("restore", "--site")
         self.assertEqual(self.names(), [])
 
-    def test_a_guest_that_went_back_to_its_first_site_is_restored(self):
-        cluster = self.start(hosts=3, archivers=1)
-        cluster.deploy("till", "payments", "--archive=all")
-        self.assertEqual(self.pay(), 1)
-        self.end(*self.commands)
-        for part in ("hosts", "etcd", "controllers"):
-            shutil.copytree(cluster.folder / part, cluster.folder / f"first-{part}")
-        self.change_site("a1")
+    def test_a_second_failover_to_the_same_etcd_restores_a_guest_that_had_gone_back(self):
+        cluster = self.open_till()
+        self.switch_site("first", "standby")
         cluster.run("restore", "--site")
+        self.assertEqual(self.pay(), 2)
         cluster.run("stop", "till", "--yes")
-        self.lose_site()
-        for part in ("hosts", "etcd", "controllers"):
-            (cluster.folder / f"first-{part}").rename(cluster.folder / part)
-        self.open_new_site("a1")
-        wait_until("the original has heard of its seal", lambda: cluster.guest("till")["state"] == "halted")
-        self.assertRestores(1, "--replace")
-        self.change_site("a1")
+        self.switch_site("standby", "first")
+        wait_until("the original is no longer listed", lambda: not self.names())
+        self.assertRestores(2)
+        self.switch_site("first", "standby")
         cluster.run("restore", "--site")
-        self.assertEqual(self.names(), ["till"])
+        self.assertEqual(self.pay(), 4)
+
+    def test_a_first_site_that_is_taken_up_again_gets_the_guest_as_the_standby_left_it(self):
+        cluster = self.open_till()
+        self.switch_site("first", "standby")
+        cluster.run("restore", "--site")
+        self.assertEqual(self.pay(), 2)
+        self.switch_site("standby", "first")
+        cluster.run("restore", "--site")
+        self.assertEqual(self.pay(), 3)

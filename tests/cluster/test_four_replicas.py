@@ -1,14 +1,12 @@
 """A guest with `--replicas 4`."""
 
 import json
-import os
-import pathlib
 
 import faults
-from harness import BUILD, ClusterTest, fresh_key, tercet, wait_until, wasm
+from harness import ClusterTest, fresh_key, tercet, wait_until, wasm
 from marks import quiet
+from test_rolling_upgrade import LAST_RELEASE
 
-LAST_RELEASE = pathlib.Path(os.environ.get("TERCET_LAST_RELEASE", BUILD / "last-release"))
 TRANSFER = json.dumps({"from": 0, "to": 1, "amount": 5})
 
 
@@ -113,16 +111,14 @@ class Faults(FourReplicasTest):
 
 
 class Rolling(FourReplicasTest):
-    def test_a_standby_of_the_last_release_is_given_a_seat(self):
+    def test_it_has_four_seats_after_each_step_of_a_roll(self):
         cluster = self.start(nodes_build=LAST_RELEASE, hosts=5, machines=5, gateways=2, controllers=2)
         self.start_load(["h1,h2,h3"], "--memory-mib=256")
         for node in ("g1", "h1", "h2", "c1", "h3", "h4", "h5", "c2", "g2"):
-            wait_until("it has a standby", lambda: cluster.guest("load-1")["standby_state"] == "ready")
-            before = cluster.guest("load-1")
-            self.assertLess(before["seats"], 4)
+            self.await_four()
             cluster.kill(node)
             cluster.up()
             self.load.await_replies(count=50)
             cluster.await_whole()
-        self.assertIn(before["standby"], self.await_four())
+        self.await_four()
         self.verify()

@@ -2,7 +2,7 @@
 
 import os
 
-from harness import request, wait_until
+from harness import request, wait_until, wasm
 from ledgers import LARGE, LargeLedgerTest
 from sites import SiteTest
 
@@ -36,9 +36,17 @@ class FullDisks(SiteTest, LargeLedgerTest):
         cluster.run("restore", "till", file, "--continue")
         self.assertEqual(self.pay(), 2)
 
+    def test_a_retention_that_cannot_fit_is_refused(self):
+        def deploy(*flags):
+            return self.cluster.run("deploy", "till", wasm("payments"), "--retention-hours=1", *flags, check=False)
+        self.cluster.deploy("other")
+        wait_until("the leader has the archiver's figures", lambda: self.cluster.status()["archivers"][0]["guests"])
+        self.assertRefused(deploy(), "--rate-limit of 10000", "2197 MiB", "--retention-hours")
+        self.assertEqual(deploy("--rate-limit=100").returncode, 0)
+
     def test_a_tenants_log_leaves_room_for_others(self):
         self.cluster.deploy("till", "payments", "--tenant=bob", "--archive=all")
-        url = self.cluster.deploy("sink", "payments", "--tenant=ann", "--retention-hours=1")
+        url = self.cluster.deploy("sink", "payments", "--tenant=ann", "--retention-hours=1", "--rate-limit=200")
         self.leave_free(30)
         wait_until("ann is refused", lambda: request("POST", url + "/", os.urandom(256 << 10)) and self.has_refused())
         self.assertEqual(self.pay(), 1)

@@ -39,6 +39,17 @@ class UnderLoad(ClusterTest):
         self.verify()
 
 
+@quiet
+class WithOthers(ClusterTest):
+    def test_a_gateway_that_is_lost_with_the_leader_and_an_archiver_is_succeeded_as_soon(self):
+        cluster = self.start(hosts=7, gateways=2, controllers=2)
+        self.start_load(["h1,h2,h3", "h1,h4,h5"], "--gateway=g1", "--archive=all", rate=300)
+        with faults.killed(cluster, "g1", cluster.leader(), "a1"):
+            self.load.await_replies(["g2"])
+        bench, _ = self.verify()
+        self.assertLess(bench["longest_stall_ms"], LONGEST_STALL_MS)
+
+
 class Growing(ClusterTest):
     def test_a_gateway_that_is_added_comes_to_carry_its_share(self):
         self.start(hosts=7)

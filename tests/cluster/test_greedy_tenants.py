@@ -44,7 +44,8 @@ class Fetching(Greed):
 
     def await_results(self, count):
         def outcomes():
-            reply = self.cluster.insist("greedy", "GET", "/").json
+            # Hosts that are all slow can have the leak meter delay every reply by 2 s.
+            reply = self.cluster.insist("greedy", "GET", "/", timeout=10).json
             return reply["answered"] >= count and reply
         outcome = wait_until(f"{count} calls are answered", outcomes)
         self.assertEqual(outcome["failed"], 0)
@@ -69,6 +70,7 @@ class Fetching(Greed):
         self.begin("--env=NAP_SECONDS=4")
         self.assertLess(self.await_results(50)["hoarded"], 40)
 
+    @quiet
     def test_a_guest_wakes_from_its_nap_though_its_hosts_take_seconds_for_each_checkpoint(self):
         self.begin("--env=NAP_SECONDS=4")
         core = max(os.sched_getaffinity(0))

@@ -109,29 +109,6 @@ class TwoHostsAreSlow(ClusterTest):
         _, audit = self.verify()
         self.assertGreater(audit["late_medians"], 50)
 
-    @quiet
-    def test_they_move_a_scheduled_guests_until_the_grace_of_its_debt_covers_them(self):
-        self.start(hosts=3)
-        self.start_load(["h1,h2,h3"], "--deadline=45ms", rate=300)  # Which a busy machine keeps.
-
-        def guest():
-            return self.cluster.guest("load-1")
-
-        rounds = 0
-        while rounds == 0 or guest()["bits_owed"] < 20:
-            self.slow_two_hosts()
-            rounds += 1
-            self.assertLessEqual(rounds, 10, guest())
-        wait_until("its hold is over", lambda: (now := guest())["rung"] == now["least_rung"])
-        self.load.await_replies(count=600)  # So that the status has every late median.
-        moved = guest()["late_medians"]
-        self.assertGreater(moved, 0)
-        self.slow_two_hosts()
-        self.load.await_replies(count=600)
-        self.assertEqual(guest()["late_medians"], moved)
-        _, audit = self.verify()
-        self.assertGreaterEqual(audit["late_medians"], moved)
-
 
 class TwoThingsFail(ClusterTest):
     """The spare hosts' disks are slowed, so that a rebuild lasts long enough to be hit."""

@@ -12,7 +12,7 @@ import unittest
 from harness import PATIENCE, TERCET, ClusterTest, is_running, tercet, wait_until
 from inventories import Fleet
 
-MANUAL = (pathlib.Path(__file__).parents[2] / "docs/inventory.md").read_text()
+MANUAL = (pathlib.Path(__file__).parents[2] / "docs/cluster.md").read_text()
 SMALL = """\
 [machines."m{1..3}"]
 etcd = true
@@ -56,6 +56,17 @@ class Folders(unittest.TestCase):
             ["east07-g1/log.key"])
         flags = json.loads((east / "east07-h2/command.json").read_text())["flags"]
         self.assertLess({"--advertise=10.0.1.7", "--listen=0.0.0.0:7102", "--slots=18"}, set(flags))
+
+    def deadline_flags(self, text, machine):
+        self.run_on(text)
+        flags = json.loads((self.out / f"machines/{machine}/{machine}-c1/command.json").read_text())["flags"]
+        return [flag for flag in flags if flag.startswith("--deadline")]
+
+    def test_a_fleet_with_no_bystanders_has_a_longer_deadline(self):
+        self.assertEqual(self.deadline_flags(SMALL, "m1"), ["--deadline=25ms"])
+
+    def test_a_fleet_with_bystanders_has_the_default_deadline(self):
+        self.assertEqual(self.deadline_flags(SMALL + '[machines."c{1..2}"]\ncontrollers = 1\n', "c1"), [])
 
     def test_an_edit_changes_only_what_it_must(self):
         self.run_on(SMALL)

@@ -100,7 +100,7 @@ class Changes(LargeLedgerTest):
         for number in range(3):
             wait_until("it is archived", lambda: not cluster.guest("books")["archive"]["behind"])
             self.ask("/fill/100")
-            cluster.run("restore", "books", "--from-archive", "--replace")
+            cluster.run("restore", "books", "--from-archive", "--replace", "--force")
             self.check_ledger(PAYMENTS + 100 * (number + 1))
             cluster.kill("a1")
             cluster.up()
@@ -108,7 +108,7 @@ class Changes(LargeLedgerTest):
     def test_an_archiver_that_has_lost_its_pages_counts_only_once_it_has_them_again(self):
         cluster = self.start(hosts=3, archivers=1)
         self.open_ledger(*LARGE)
-        cluster.run("restore", "books", "--from-archive", "--replace")  # Its first snapshot has pages.
+        cluster.run("restore", "books", "--from-archive", "--replace", "--force")  # Its first snapshot has pages.
         self.ask("/fill/100")
         cluster.kill("a1")
         [pages] = (cluster.folder / "archive/a1").rglob("pages-*")

@@ -128,6 +128,17 @@ class LeakMeter(ClusterTest):
         self.assertAlmostEqual(quota["leak_bound"]["bits_per_second"],
                                status["guests"][0]["leak_bound"]["bits_per_second"])
 
+    def test_a_tenant_sees_for_how_long_the_schedule_holds_its_replies(self):
+        ann = self.admit("ann")
+        ann("deploy", "shop", wasm("payments"))
+        for host in ("h1", "h2"):
+            self.cluster.run("inject", host, "--disk-delay=100ms")
+        for gateway in self.cluster.status()["gateways"]:  # One of them passes the request on.
+            held = request("GET", f"{gateway['url']}/g/shop/nothing").headers["Server-Timing"]
+            self.assertIn(int(held.removeprefix("held;dur=")), range(24, 60_000, 8))  # Even at 76 ms.
+        wait_until("its status says so", lambda: "held by the schedule" in ann("status").stdout)
+        self.assertGreaterEqual(json.loads(ann("usage", "shop", "--json").stdout)["held_replies_ms"], 48)
+
     def test_a_tenant_may_not_give_up_the_schedule(self):
         eve = self.admit("eve")
         self.assertRefused(eve("deploy", "shop", wasm("probe"), "--release=second-copy", check=False),
@@ -163,6 +174,9 @@ class SlowDisks(ClusterTest):
     def slow_down(self, delay, *flags):
         self.start(hosts=3)
         self.start_load(["h1,h2,h3"], "--slip-refill=1h", *flags, rate=200)
+        self.delay_syncs(delay)
+
+    def delay_syncs(self, delay):
         for host in ("h1", "h2"):
             self.cluster.run("inject", host, f"--disk-delay={delay}")
 
@@ -190,10 +204,9 @@ class SlowDisks(ClusterTest):
         wait_until("a reply comes sooner than any higher rung would let it",
                    lambda: took() < 0.045 + 0.008 * 2 ** guest["rung"])
 
-    def test_a_running_guest_takes_up_the_deadline_that_its_cluster_measures(self):
-        self.slow_down("10ms")
-        guest = self.until("its deadline covers the syncs", lambda guest: guest["deadline_ms"] >= 19)
-        self.assertIn("new-deadline", [count["kind"] for count in guest["slips_by_kind"]])
+    def test_the_status_says_that_the_deadline_is_too_short(self):
+        self.slow_down("20ms")
+        wait_until("it says so", lambda: "deadline is too short" in self.cluster.run("status").stdout)
         self.heal()
         self.verify()
 

@@ -1,10 +1,12 @@
 """Documented limits hold at their maximum. tests/limits has the large cases, and a list of all."""
 
+import collections
 import http.server
+import itertools
 import random
-import select
 import subprocess
 import threading
+import time
 
 import modules
 from harness import BUILD, PATIENCE, request, wait_until
@@ -83,31 +85,54 @@ class OfOneGuest(LimitTest):
         self.assertEqual(self.ask("caller", f"/calls/{MIB}", f"{origin}/{MIB}"), 16)
         wait_until("those have too", lambda: self.ask("caller", "/received") == 16 * MIB)
 
+    def count_of_slow(self, *kinds):
+        metrics = self.cluster.metrics(self.cluster.guest("slow")["gateway"])
+        return [int(metrics.get(f'tercet_guest_{kind}_total{{guest="slow"}}', 0)) for kind in kinds]
+
+    def send_until_one_is_answered(self, url, message, count):
+        """Has `count` copies admitted: a stalled gateway sheds some with 503, and as many are sent again.
+        Returns how many each connection has carried."""
+        sent, (replies_before, shed_before) = {}, self.count_of_slow("replies", "refused")
+
+        def is_answered():
+            replies, shed = self.count_of_slow("replies", "refused")
+            if replies == replies_before:
+                for missing in range(count + shed - shed_before - sum(sent.values()), 0, -128):
+                    [client] = self.connect(url, 1)
+                    sent[client] = min(missing, 128)
+                    client.sendall(message * sent[client])
+            return replies > replies_before
+        wait_until("one is answered", is_answered)
+        return sent
+
+    def read_statuses(self, sent):
+        """Of the admitted requests, in a list for each connection."""
+        def statuses_on(client, count):
+            lines = (line for line in self.enterContext(client.makefile("rb")) if b"HTTP/1.1 " in line)
+            return [int(next(lines).partition(b"HTTP/1.1 ")[2][:3]) for _ in range(count)]
+        return [[status for status in statuses_on(*each) if status != 503] for each in sent.items()]
+
     def test_16666_requests_may_be_unanswered_and_one_more_pushes_out_the_oldest(self):
-        url = self.deploy("slow", "hoarder", "--rate-limit=100000")
-        clients = self.connect(url, 131)
-        for client, count in zip(clients, [128] * 130 + [27]):
-            client.sendall(get(url + "/hold") * count)
-        readable, _, _ = select.select(clients, [], [], PATIENCE)
-        self.assertIn(b" 502 ", readable[0].recv(100))
+        url = self.deploy("slow", "hoarder", "--rate-limit=100000", f"--reply-timeout={PATIENCE}s")
+        sent = self.send_until_one_is_answered(url, get(url + "/hold"), 16666 + 1)
         # This request is itself one too many.
         self.assertEqual(self.ask("slow", "/release"), 16665)
+        statuses = self.read_statuses(sent)
+        self.assertEqual(collections.Counter(itertools.chain(*statuses)), {200: 16665, 502: 2})
+        self.assertEqual(statuses, [sorted(each, reverse=True) for each in statuses])
 
     def test_8192_repeats_may_wait_and_one_more_gets_409(self):
-        url = self.deploy("slow", "hoarder", "--rate-limit=100000")
-        clients = self.connect(url, 66)
-        for client, count in zip(clients, [128] * 64 + [1, 1]):
-            client.sendall(get(url + "/hold", "same") * count)
-        # Which is the last to arrive is not known, and its 409 may be behind others' replies.
-        wait_until("all have been taken", lambda: 1 in [
-            value for gateway in self.cluster.ids("g") for name, value in self.cluster.metrics(gateway).items()
-            if 'guest="slow"' in name and name.startswith("tercet_guest_replies_total")])
+        url = self.deploy("slow", "hoarder", "--rate-limit=100000", f"--reply-timeout={PATIENCE}s")
+        [first], message = self.connect(url, 1), get(url + "/hold", "same")
+        first.sendall(message)
+        wait_until("the gateway has it", lambda: self.count_of_slow("requests") == [1])
+        self.ask("slow", "/arguments")
+        # Once it has been in the log for 200 ms, the gateway keeps 16 repeats beside those that the guest has.
+        time.sleep(0.5)
+        sent = self.send_until_one_is_answered(url, message, 16 + 8192 + 1)
         self.assertEqual(self.ask("slow", "/release"), 1)
-        statuses = []
-        for client, count in zip(clients, [128] * 64 + [1, 1]):
-            lines = (line for line in self.enterContext(client.makefile("rb")) if b"HTTP/1.1 " in line)
-            statuses += [next(lines).partition(b"HTTP/1.1 ")[2][:3] for _ in range(count)]
-        self.assertEqual((statuses.count(b"200"), statuses.count(b"409")), (1 + 8192, 1))
+        statuses = self.read_statuses({first: 1} | sent)
+        self.assertEqual(collections.Counter(itertools.chain(*statuses)), {200: 1 + 16 + 8192, 409: 1})
 
     def test_a_server_takes_and_gives_the_largest_body(self):
         self.addCleanup(self.cluster.run, "stop", "server", "--yes")

@@ -1,4 +1,4 @@
-"""A collector follows a guest's log, and resumes it. See docs/usage.md."""
+"""A collector follows a guest's log, and resumes it. See docs/guest-interface.md."""
 
 import concurrent.futures
 import json

@@ -1,4 +1,4 @@
-"""tercet.toml gives `deploy` and `upgrade` their settings. See docs/manifest.md."""
+"""tercet.toml gives `deploy` and `upgrade` their settings. See docs/guest-interface.md."""
 
 import os
 import pathlib

@@ -10,7 +10,7 @@ CHANGING_VERBS = re.findall(r'"(POST|PUT|DELETE)",\s+"([^"]+)"', VERBS)
 # A module, a file, a held call or a disaster must come first.
 NEED_A_SCENE = {("POST", "/v1/guests"), ("PUT", "/v1/uploads/*"), ("POST", "/v1/uploads/*/restore"),
                 ("POST", "/v1/guests/*/calls"), ("POST", "/v1/archive/site"), ("POST", "/v1/guests/*/recover"),
-                ("DELETE", "/v1/kept/*"), ("POST", "/v1/rebuild")}
+                ("DELETE", "/v1/kept/*"), ("POST", "/v1/rebuild"), ("POST", "/v1/guests/*/salvage")}
 
 
 class Misspellings(ClusterTest):
@@ -47,7 +47,7 @@ class Misspellings(ClusterTest):
     def test_only_a_secret_that_is_there_can_be_unset(self):
         cluster = self.start(hosts=6)
         cluster.deploy("shop", "payments", f"--secret=bank={cluster.file}", f"--secret=other={cluster.file}")
-        cluster.run("backup", "shop", backup := cluster.folder / "backup")
+        cluster.run("backup", "shop", backup := cluster.folder / "backup", "--plain")
         for words in (("upgrade", "shop"), ("restore", "copy", backup)):
             self.assertRefused(cluster.run(*words, "--unset-secret=bnak", check=False), "--unset-secret", "does not have")
         for _ in ("the order", "its repeat"):

@@ -1,12 +1,10 @@
 """Modules are kept on their guests' hosts, and never in etcd."""
 
 import json
-import signal
 
 import modules
-from harness import BUILD, ClusterTest, wait_until, wasm
+from harness import ClusterTest, wait_until, wasm
 from links import Etcd
-from test_rolling_upgrade import LAST_RELEASE
 
 TRANSFER = '{"from":1,"to":2,"amount":3}'
 
@@ -55,17 +53,3 @@ class ModuleCopies(ClusterTest):
         cluster.run("restore", "copy", cluster.folder / "shop.backup")
         self.assertEqual(self.chunks_in_etcd(), 0)
         self.assertEqual(self.pay("copy"), 2)
-
-    def test_those_of_the_last_release_leave_etcd_once_the_format_has_risen(self):
-        cluster = self.start(nodes_build=LAST_RELEASE, hosts=4)
-        self.deploy_shop()
-        cluster.kill("c1", how=signal.SIGTERM)
-        cluster.up(nodes_build=BUILD)
-        self.assertGreater(self.chunks_in_etcd(), 0)
-
-        cluster.down()
-        cluster.up(nodes_build=BUILD)
-        wait_until("etcd has let go of the module", lambda: self.chunks_in_etcd() == 0)
-        cluster.await_whole()
-        self.replace_seat(cluster.seats("shop")[0])
-        self.assertEqual(self.pay("shop"), 2)

@@ -2,8 +2,10 @@
 
 import signal
 
+import pathlib
+import tarfile
+
 from harness import wait_until
-from test_rolling_upgrade import LAST_RELEASE
 from tills import TillTest
 
 
@@ -43,7 +45,6 @@ class Moves(TillTest):
         self.cluster.send(signal.SIGCONT, "a1")
         self.assertIn("did not stop till", stop.communicate()[0])
         self.assertRefused(self.go_on("copy"), "may lack calls")
-        self.cluster.run("calls", "till", "--release")
         self.assertEqual(self.pay(), 3)
 
     def test_a_release_ends_a_stop(self):
@@ -51,6 +52,22 @@ class Moves(TillTest):
 
     def test_an_upgrade_ends_a_stop(self):
         self.assert_stop_is_ended_by("upgrade", "till", "--rate-limit=77")
+
+    def test_a_new_callers_token_ends_a_stop(self):
+        self.open_till()
+        stop = self.begin_stop_that_awaits_the_archiver()
+        closed = self.cluster.run("caller-token", "till", "--close", check=False)
+        if closed.returncode != 0:
+            self.assertIn("that is done, but too few archivers have confirmed it", closed.stderr)
+        self.cluster.send(signal.SIGCONT, "a1")
+        self.assertNotIn("still held", stop.communicate()[0])
+        self.assertEqual((stop.returncode, self.cluster.guest("till")["hold"]), (1, "none"))
+
+    def test_a_refused_stop_ends_the_hold_of_one_that_was_killed(self):
+        self.open_till()
+        self.cluster.admin("c1", "PUT", "/v1/guests/till/review", {})
+        self.assertRefused(self.cluster.run(*self.stop[:-1], self.cluster.folder / "no/file", check=False), "cannot write")
+        self.assertEqual(self.pay(), 2)
 
     def test_a_second_stop_takes_the_hold_over_and_the_first_is_refused(self):
         self.open_till()
@@ -91,12 +108,12 @@ class Moves(TillTest):
         self.file = self.file.rename(self.file.with_name("away from its note"))
         self.assertRefused(self.go_on(), f"restored already, as {winner}")
 
-    def test_a_file_is_not_continued_again_on_another_cluster(self):
+    def test_each_stop_gives_one_continuation(self):
         self.open_till(hosts=3)
         for count in (2, 3):
             self.cluster.run(*self.stop)
             self.assertEqual((self.go_on().returncode, self.pay()), (0, count))
-        self.start(hosts=3)
+        self.cluster.run("stop", "till", "--yes")
         self.assertRefused(self.go_on(), "restored already, as till")
         self.cluster.run("restore", "till", self.file)
 
@@ -105,11 +122,12 @@ class Moves(TillTest):
         self.cluster.run(*self.stop)
         self.cluster.deploy("till")
         self.assertRefused(self.go_on(), "already exists")
-        self.start(hosts=3, gateways=1).admin("g1", "PUT", "/v1/fault", {"cut_etcd": True})
+        self.cluster.run("stop", "till", "--yes")
         restore = self.begin("restore", "till", self.file, "--continue")
         wait_until("etcd lists the successor", lambda: self.etcd().items("/tercet/state/routes/guests/"))
         restore.kill()
-        self.start(hosts=3)
+        self.assertEqual(self.pay(), 2)
+        self.cluster.run("stop", "till", "--yes")
         self.assertRefused(self.go_on(), "restored already, as till")
 
     def test_a_file_is_not_continued_after_a_fork_from_it(self):
@@ -135,9 +153,10 @@ class Moves(TillTest):
         self.assertEqual(cluster.report("calls", "shop")["hold"], "review")
 
     def test_an_old_file_is_reviewed_whatever_is_asked(self):
-        file = self.start(nodes_build=LAST_RELEASE, hosts=3).folder / "backup"
-        self.open_shop("shop", bank_honours_keys=False)
-        self.cluster.run("backup", "shop", file)
         cluster = self.start(hosts=3)
-        self.assertRefused(cluster.run("restore", "shop", file, "--continue", check=False), "may lack calls")
-        self.assertTrue(cluster.report("restore", "shop", file, "--continue", "--force")["awaits_review"])
+        with tarfile.open(pathlib.Path(__file__).parents[1] / "old_data/clusters/format3.tar.xz") as stored:
+            backup = next(each for each in stored if each.name.endswith("backups/caller"))
+            (file := cluster.folder / "backup").write_bytes(stored.extractfile(backup).read())
+        order = ("restore", "shop", file, "--continue")
+        self.assertRefused(cluster.run(*order, check=False), "may lack calls")
+        self.assertTrue(cluster.report(*order, "--force")["awaits_review"])

@@ -45,7 +45,8 @@ class Memory(ClusterTest):
         self.serve("server", "--listen", "--mips=50", "--env=STYLE=poll", "--env=SLEEPS_AFTER_SAVING=1")
         self.assertEqual(self.count(), 1)
         self.assertRefused(self.upgrade("--time-limit=1h", check=False), "from 1 to 120 s")
-        self.assertRefused(self.upgrade("--time-limit=1s", check=False), "within 1 s", "--done-at look")
+        self.assertRefused(self.upgrade("--time-limit=1s", check=False), "within 1 s", "ticker")
+        self.assertRefused(self.upgrade("--time-limit=1s", "--discard-memory", check=False), "within 1 s", "--done-at look")
         self.upgrade("--done-at=look")
         self.assertEqual(self.count(), 2)
 

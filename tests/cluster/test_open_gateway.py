@@ -1,4 +1,4 @@
-"""Open bugs of gateways and of idempotency keys. See open_bugs.py."""
+"""Open bugs of gateways. See open_bugs.py."""
 
 import time
 
@@ -7,16 +7,6 @@ from open_bugs import demand, open_bug
 
 
 class OpenGatewayBugs(ClusterTest):
-    @open_bug
-    def test_a_request_that_its_key_will_refuse_gets_no_202_in_a_pause(self):
-        cluster, key = self.start(hosts=3), fresh_key()
-        cluster.deploy("shop", "clerk")
-        self.assertEqual(cluster.insist("shop", "POST", "/pay", None, key).status, 200)
-        cluster.kill("h1")
-        wait_until("it is paused", lambda: cluster.guest("shop")["state"] == "paused")
-        status = cluster.insist("shop", "POST", "/refund", None, {**key, "Prefer": "respond-async"}).status
-        demand(status == 422, f"a request that will never be carried out got {status}")
-
     def fail_over_to_an_ignored_gateway(self):
         cluster = self.start(hosts=4, gateways=2)
         cluster.deploy("shop", "clerk", "--gateway=g1")

@@ -1,33 +1,12 @@
-"""Open bugs of rolls, rotations and full archivers."""
+"""Open bugs of rotations and full archivers."""
 
 import os
 import ssl
-import unittest
 
 from harness import fresh_key, request, tercet, wait_until
 from open_bugs import demand, open_bug
 from shops import ShopTest
 from sites import SiteTest
-from test_rolling_upgrade import LAST_RELEASE
-
-
-@unittest.skipUnless("TERCET_LAST_RELEASE" in os.environ, "needs real builds: make last-release")
-class Rolls(ShopTest):
-    @open_bug
-    def test_no_card_pays_twice_if_a_new_gateway_dies_while_all_controllers_are_of_format_3(self):
-        cluster = self.start(nodes_build=LAST_RELEASE, hosts=3, gateways=2)
-        cluster.kill("g1")
-        cluster.up()
-        self.open_shop("shop", "--gateway=g1", bank_honours_keys=False)
-        cluster.await_whole()
-        self.bank.held.add(1)
-        key = fresh_key()
-        self.charge(1, key | {"Prefer": "respond-async"})
-        wait_until("the bank has the call", lambda: self.bank.arrivals)
-        cluster.kill("g1")
-        self.bank.answering.set()
-        self.charge(1, key)
-        demand(self.bank.arrivals == [1], f"the card was charged {len(self.bank.arrivals)} times")
 
 
 class Rotations(ShopTest):
@@ -50,7 +29,7 @@ class FullArchivers(SiteTest):
         cluster = self.start(hosts=7, gateways=1, archivers=1)
         self.launch("a1", flags=["--close-every=1s"], preload="small_disk")
         shop = self.open_shop("shop", "--tenant=ann")
-        sink = cluster.deploy("sink", "payments", "--tenant=ann", "--retention-hours=1")
+        sink = cluster.deploy("sink", "payments", "--tenant=ann", "--retention-hours=1", "--rate-limit=200")
         self.assertEqual(self.charge(1).status, 200)
         (self.archive_of("a1") / "ballast").write_bytes(bytes(30 << 20))
         wait_until("ann is refused", lambda: request("POST", sink + "/", os.urandom(256 << 10)) and

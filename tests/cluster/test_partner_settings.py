@@ -160,6 +160,7 @@ class OwnCluster(WithABank):
         self.start(hosts=3, tenant_call=self.bank.origin)
         self.assertRefused(self.ann(*restore, "--call-authority=ca.crt", check=False), f"--client-cert {self.bank.origin}=FILE")
         self.ann(*restore, "--call-authority=ca.crt", *self.certified)
+        self.ann("calls", "shop", "--release", "--accept-keys")  # Other archivers cannot vouch for the file.
         self.assertEqual(self.call(), "200 shop")
 
     def test_a_class_with_any_host_leads_to_no_private_address_however_the_tenant_names_it(self):

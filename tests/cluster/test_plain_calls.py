@@ -9,7 +9,7 @@ from notifier_cases import Merchant
 class Calls(ClusterTest):
     def setUp(self):
         self.merchant = self.enterContext(Merchant())
-        self.start(hosts=3).deploy("shop", "notifier", "--env=VERSION=1", "--overlap", "--restart-on-crash",
+        self.start(hosts=3).deploy("shop", "notifier", "--env=VERSION=1", "--restart-on-crash",
                                    "--allow-call", self.merchant.origin)
         self.assertEqual(self.charge("/quick").status, 200)
 
@@ -20,12 +20,11 @@ class Calls(ClusterTest):
         _, _, headers = self.merchant.posts[0]
         self.assertIn("User-Agent", headers)
 
-    def test_a_forced_upgrade_that_is_undone_spares_an_overlapped_program(self):
+    def test_a_forced_upgrade_that_is_undone_spares_an_open_call(self):
         pool = self.enterContext(concurrent.futures.ThreadPoolExecutor())
         self.addCleanup(self.merchant.answering.set)
         slow = pool.submit(self.charge, "/held")
         wait_until("the slow call has left", lambda: len(self.merchant.posts) == 2)
-        self.cluster.run("upgrade", "shop", "--env=VERSION=2")
         self.assertRefused(self.cluster.run("upgrade", "shop", "--unset-env=VERSION", "--force", check=False), "not upgraded")
         self.merchant.answering.set()
         self.assertEqual(slow.result().status, 200)

@@ -77,6 +77,8 @@ class HalfwayThroughAnUpgrade(RebuildTest):
         start(*etcd)
         for node in ("c1", "g1"):
             start(TERCET, *commands[node])
+        for node in cluster.ids("a"):
+            start(old / "tercet", *commands[node])
         wait_until("it has a leader", lambda: cluster.run("status", check=False).returncode == 0)
         time.sleep(3)  # The leader looks at the formats once a second.
         rebuild = start(TERCET, "rebuild", "--cluster", cluster.file, "--hosts=3", "--wait=0s")
@@ -93,6 +95,20 @@ class HalfwayThroughAnUpgrade(RebuildTest):
         wait_until("it has its old format", lambda: cluster.status()["format"] == before)
 
 
+class OfShards(RebuildTest):
+    def test_all_come_back_though_they_share_a_host_name(self):
+        cluster = self.start(hosts=12)
+        cluster.run("deploy", "shop", wasm("payments"), "--shards=2", "--shard-by=Merchant", "--host-name=pay.example")
+        for name in "shop.0", "shop.1":
+            self.assertEqual(cluster.insist(name, "POST", "/transfer", TRANSFER).status, 200)
+            for host in cluster.seats(name):
+                wait_until("its disk has the module", lambda host=host: list(cluster.data_dir(host).glob("module-*")))
+        self.lose_etcd()
+        self.assertEqual(set(self.rebuild()), {"shop.0", "shop.1"})
+        self.assertEqual({guest["host_name"] for guest in cluster.status()["guests"]}, {"pay.example"})
+        self.assertEqual(cluster.insist("shop", "POST", "/transfer", TRANSFER, fresh_key() | {"Merchant": "a"}).json["to_balance"], 1_000_014)
+
+
 class OfNamesakes(RebuildTest):
     def test_the_one_that_was_stopped_behind_its_hosts_backs_never_takes_the_name(self):
         cluster = self.start(hosts=6, gateways=1)
@@ -106,7 +122,7 @@ class OfNamesakes(RebuildTest):
         wait_until("the disks have the module", lambda: list(cluster.data_dir("h4").glob("module-*")))
         cluster.kill("h4", "h5", "h6")
         self.lose_etcd()
-        self.assertIn("Start that one's hosts",
+        self.assertIn("it was stopped",
                       self.rebuild("--lost=h4,h5,h6", succeeds=False)["shop"]["reason"])
         self.rebuild(succeeds=False)
         self.assertEqual(cluster.insist("shop", "POST", "/transfer", TRANSFER).json["to_balance"],
@@ -208,7 +224,7 @@ class AtRest(RebuildTest):
         self.switch_off_and_lose_etcd()
         refused = self.rebuild(succeeds=False)["shop"]
         self.assertEqual(refused["outcome"], "refused")
-        self.assertIn("it may have been stopped", refused["reason"])
+        self.assertIn("it was stopped", refused["reason"])
         self.assertUnlisted("/g/shop/total")  # It may yet be rebuilt by force.
         wait_until("it is discarded", lambda: self.cluster.run(
             "discard", self.guest, "--force", check=False).returncode == 0)

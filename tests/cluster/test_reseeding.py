@@ -8,11 +8,11 @@ class Reseeding(GoingBack):
         cluster = self.start(hosts=6, machines=6, archivers=0)
         self.open_shop("shop", "--env=ATTEMPTS=2", "--on=h1,h2,h3")  # It then draws its own keys.
         cluster.kill(*cluster.ids("h"))
-        self.copy("etcd", "controllers", "hosts")
+        self.copy("etcd", "hosts")
         cluster.run("drain", "h1", "h2", "h3")
         self.assertEqual(self.charge(1).status, 200)
         cluster.down()
-        self.put_back("etcd", "controllers", "hosts")
+        self.put_back("etcd", "hosts")
         cluster.up()
         self.assertEqual(self.charge(2).status, 200)
         self.assertNotEqual(self.bank.keys[1], self.bank.keys[2])

@@ -37,17 +37,31 @@ class WrongCalendars(TillTest):
         cluster.run("restore", "shop", "--from-archive")
         self.assertEqual((self.charge(1, key).status, self.bank.arrivals), (502, [1]))
 
-    def test_a_continuation_that_starts_late_sends_no_old_call_again(self):
-        cluster, key = self.start(hosts=3, machines=3, gateways=1, archivers=1), fresh_key()
-        url = self.open_shop("shop", "--key-lifetime=96h")
+    def leave_a_call_open(self):
+        """Returns the key of its order."""
+        self.start(hosts=3, machines=3, gateways=1, archivers=1)
+        url, key = self.open_shop("shop", "--key-lifetime=96h"), fresh_key()
         self.bank.held.add(1)
         request("POST", url + "/charge", {"card": 1, "amount": 5}, key | {"Prefer": "respond-async"})
         wait_until("the bank has the call", lambda: self.bank.arrivals)
-        cluster.run("stop", "shop", "--yes")
+        return key
+
+    def assert_no_repeat_two_days_later(self, key):
+        self.assertEqual(self.bank.arrivals, [1])
         self.bank.held.clear()
-        cluster.admin("g1", "PUT", "/v1/fault", {"cut_etcd": True})
-        restore = self.begin("restore", "shop", "--from-archive")
-        wait_until("etcd lists the successor", lambda: self.etcd().items("/tercet/state/routes/guests/"))
-        restore.kill()
         self.put_two_days_ahead("c1", "g1", "h1", "h2", "h3", "a1")
         self.assertEqual((self.charge(1, key).status, self.bank.arrivals), (502, [1]))
+
+    def test_a_continuation_that_starts_late_sends_no_old_call_again(self):
+        key, cluster = self.leave_a_call_open(), self.cluster
+        cluster.run("stop", "shop", "--yes")
+        # The leader tells a gateway of its guests, so a cut from etcd would not keep this one from starting.
+        for host in cluster.ids("h"):
+            cluster.admin(host, "PUT", "/v1/fault", {"cut_in": True, "cut_out": True, "peers": ["g1"]})
+        restore = self.begin("restore", "shop", "--from-archive")
+        wait_until("the gateway has the successor", lambda: (cluster.guest("shop") or {}).get("reason"))
+        restore.kill()
+        self.assert_no_repeat_two_days_later(key)
+
+    def test_nor_does_a_guest_whose_site_was_down_for_days(self):
+        self.assert_no_repeat_two_days_later(self.leave_a_call_open())

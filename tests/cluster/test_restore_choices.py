@@ -20,7 +20,7 @@ class ChoiceTest(TillTest):
         wait_until("it has passed", lambda: now() > moment + datetime.timedelta(seconds=0.5))
         return moment.isoformat()
 
-    def fork_a_payroll(self, *flags, is_continued=False):
+    def fork_a_payroll(self, *flags, is_continued=False, late_hosts=()):
         """Returns who was paid. The tenant releases the fork as soon as that is allowed."""
         cluster, merchant = self.start(hosts=3, archivers=1), self.enterContext(Merchant())
         cluster.run("deploy", "shop", wasm("payroll"), f"--env=BANK={merchant.origin}/", "--allow-call", merchant.origin,
@@ -30,6 +30,8 @@ class ChoiceTest(TillTest):
         merchant.await_post("2")
         cluster.run("stop", "shop", "--yes")
         cluster.run("restore", "shop", cluster.folder / "backup")
+        for host in late_hosts:
+            cluster.run("inject", host, "--delay=150ms")
         if is_continued:
             wait_until("a call is held", lambda: cluster.report("calls", "shop")["held"])
             cluster.run("calls", "shop", "--answer=all", "--status=200")
@@ -142,7 +144,7 @@ class OneGuest(ChoiceTest):
         cluster.run("restore", "till", "--from-archive")
         file.write_text("n" * 100)
         cluster.run("secret", "set", "till", "merchant-000", file)
-        cluster.run("stop", "till", "--yes", "--backup", cluster.folder / "backup")
+        cluster.run("stop", "till", "--yes", "--backup", cluster.folder / "backup", "--plain")
         cluster.run("restore", "till", cluster.folder / "backup", "--continue")
 
 
@@ -153,7 +155,7 @@ class Sites(ChoiceTest):
             cluster.deploy(name)
         self.await_archived()
         self.lose_site()
-        url = cluster.report("restore", "till", "--from-archive")["url"]
+        url = cluster.report("restore", "till", "--from-archive", "--accept-loss")["url"]
         self.assertEqual(self.pay(), 1)
         self.assertEqual(request("GET", url.replace("till", "vault") + "/").status, 503)
         cluster.kill(cluster.leader())
@@ -225,17 +227,3 @@ class Sites(ChoiceTest):
         cluster.up()
         cluster.run("restore", "--site")
         self.assertEqual(self.names(), ["till"])
-
-    def test_the_advice_for_a_name_that_was_deployed_anew_gives_the_lost_guest(self):
-        cluster = self.start(hosts=3, archivers=1)
-        cluster.deploy("till", "payments", "--archive=all")
-        self.assertEqual(self.pay(), 1)
-        self.lose_site()
-        cluster.deploy("till")
-        self.assertRefused(cluster.run("restore", "--site", check=False), "`tercet stop till`")
-        [lost] = cluster.admin("c1", "POST", "/v1/archive/site").json
-        order = {"succession": lost["succession"], "replace": True}
-        self.assertEqual(cluster.admin("c1", "POST", "/v1/archive/guests/till/restore", order).status, 422)
-        cluster.run("stop", "till", "--yes")
-        cluster.run("restore", "--site")
-        self.assertEqual(self.pay(), 2)

@@ -112,7 +112,9 @@ class Records(TillTest):
         cluster = self.start(hosts=3, archivers=1)
         cluster.deploy("till", "payments", "--retention-hours=1")
         self.assertEqual(self.pay(), 1)
-        self.await_archived()
+        # The record will say that the archive has it all, which a leader checks before it writes one.
+        wait_until("the payment is archived",
+                   lambda: (till := cluster.guest("till"))["replies"] and not till["archive"]["lag_ms"])
         original, key = cluster.guest("till")["id"], "/tercet/state/routes/guests/till"
         cluster.kill("c1")
         guest = json.loads(self.etcd().items(key)[key][0])
@@ -132,13 +134,14 @@ class Records(TillTest):
 
     def test_the_original_serves_on_if_the_archive_is_lost(self):
         self.leave_record(is_held=True)
-        self.cluster.kill("a1")
+        # A real hold has taken the guest from its gateway. This one would feed the emptied archiver until it heard.
+        self.cluster.kill("a1", "g1")
         shutil.rmtree(self.cluster.folder / "archive/a1")
         self.cluster.up()
         self.assertEqual(self.pay(), 2)
 
     def test_a_time_that_no_archiver_has_any_more_is_given_up(self):
-        self.leave_record(is_held=True, until=10**9)
+        self.leave_record(is_held=True, until=10**9, is_original_archived=True)
         self.cluster.up()
         self.assertEqual(self.pay(), 2)
         self.assertIn("cannot go back in time", (self.cluster.folder / "logs/c1.log").read_text())
@@ -146,9 +149,10 @@ class Records(TillTest):
     def test_a_damaged_one_keeps_the_original_held_and_a_stop_asks_the_archive_again(self):
         self.leave_record(is_held=True, generation="damaged")
         self.cluster.up()
+        self.cluster.run("token", "ann")  # So the leader has claimed the register.
         self.cluster.kill("a1")
         self.assertRefused(self.cluster.run("stop", "till", "--yes", check=False), "was not stopped")
         self.assertEqual(self.cluster.guest("till")["state"], "recovering")
         self.cluster.up()
-        self.cluster.run(*REPLACE)
+        self.cluster.run(*REPLACE, "--accept-loss")
         self.assertEqual(self.pay(), 2)

@@ -9,19 +9,16 @@ from harness import BUILD, ClusterTest, Outside, fresh_key, wait_until, wasm
 from marks import quiet
 from shops import PLANNER
 
-# Stand-ins for the releases of formats 3 and 4, unless real builds are given.
+# A stand-in for the last release, unless a real build is given.
 LAST_RELEASE = pathlib.Path(os.environ.get("TERCET_LAST_RELEASE", BUILD / "last-release"))
-FORMAT4_RELEASE = pathlib.Path(os.environ.get("TERCET_FORMAT4_RELEASE", BUILD / "format4-release"))
 TRANSFER = json.dumps({"from": 0, "to": 1, "amount": 5})
 CRASH = json.dumps({"crash": 1})
-NEWEST_FORMAT = 5
+LAST_FORMAT, NEWEST_FORMAT = 5, 6
 
 
 class RollingUpgrade(ClusterTest):
-    RELEASE, FORMAT = LAST_RELEASE, 3
-
     def setUp(self):
-        self.start(nodes_build=self.RELEASE, hosts=7, gateways=2, controllers=2)
+        self.start(nodes_build=LAST_RELEASE, hosts=7, gateways=2, controllers=2)
         self.cluster.deploy("quiet", "payments", "--env=MAY_CRASH=1", "--on=h1,h6,h7")
 
     def restart(self, node, build):
@@ -52,10 +49,10 @@ class RollingUpgrade(ClusterTest):
         self.crash()
         behind = " ".join(["c2 g2", *self.cluster.ids("a"), "h3 h4 h5 h7"])
         self.assertIn(behind, self.cluster.run("status").stdout)
-        self.restart_under_load(reversed(half), self.RELEASE)
+        self.restart_under_load(reversed(half), LAST_RELEASE)
 
         self.restart_under_load(half + rest[:-1], BUILD)
-        self.assertEqual(self.formats(), {self.FORMAT})
+        self.assertEqual(self.formats(), {LAST_FORMAT})
         self.restart_under_load(rest[-1:], BUILD)
         wait_until("all is in the new format", lambda: self.formats() == {NEWEST_FORMAT})
 
@@ -73,21 +70,17 @@ class RollingUpgrade(ClusterTest):
         wait_until("all is in the new format", lambda: self.formats() == {NEWEST_FORMAT})
         self.cluster.deploy("new", "probe")
         self.assertEqual([self.cluster.guest(name)["clock_format"] for name in ("quiet", "new")],
-                         [self.FORMAT, NEWEST_FORMAT])
+                         [LAST_FORMAT, NEWEST_FORMAT])
         self.cluster.run("upgrade", "quiet", wasm("payments"))
         self.assertEqual(self.cluster.guest("quiet")["clock_format"], NEWEST_FORMAT)
 
         for node in ("c2", "g2", "h1"):
             self.cluster.kill(node)
             with self.assertRaisesRegex(AssertionError, f"uses format {NEWEST_FORMAT}|another release"):
-                self.cluster.up(nodes_build=self.RELEASE)
+                self.cluster.up(nodes_build=LAST_RELEASE)
             self.cluster.ended.add(node)
             self.cluster.up()
         self.assertEqual(self.cluster.insist("quiet", "GET", "/total").status, 200)
-
-
-class RollingUpgradeFromFormat4(RollingUpgrade):
-    RELEASE, FORMAT = FORMAT4_RELEASE, 4
 
 
 class CallingGuests(ClusterTest):
@@ -96,9 +89,7 @@ class CallingGuests(ClusterTest):
         bank = self.enterContext(Outside(is_held=lambda path, key, _: keys.append(key) or path == "/slow"))
         cluster.deploy("shop", "dialler", f"--env=ORIGIN={bank.origin}", "--env=CALLS=1000000", "--allow-call", bank.origin)
         cluster.insist("shop", "POST", "/dial")
-        for node in ("c1", "h1", "g1", "h2", "h3", "h1"):
-            if node == "h3":
-                self.assertRefused(cluster.run("upgrade", "shop", "--idempotent-origin", bank.origin, check=False), "format")
+        for node in ("c1", *cluster.ids("a"), "h1", "g1", "h2", "h3", "h1"):
             cluster.kill(node)
             cluster.up()
             cluster.await_whole()
@@ -117,10 +108,11 @@ class TimersHalfway(ClusterTest):
         cluster.run("deploy", "shop", PLANNER, f"--env=ISSUER={bank.origin}", "--env=KEYS=1", "--env=AGAIN=20",
                     "--env=RETRY=1", "--allow-call", bank.origin)
         cluster.insist("shop", "POST", "/plan", "20 A")
-        for node in ("c1", "h1", "h2", "g1", "h3"):
+        for node in ("c1", *cluster.ids("a"), "h1", "h2", "g1", "h3"):
             if node == "g1":
                 cluster.run("backup", "shop", cluster.folder / "backup")
-                self.assertRefused(cluster.run("restore", "copy", cluster.folder / "backup", "--timing=none", check=False), "review")
+                self.assertTrue(cluster.report("restore", "copy", cluster.folder / "backup", "--timing=none")["awaits_review"])
+                cluster.run("stop", "copy", "--yes")
             cluster.kill(node)
             cluster.up()
             cluster.await_whole()
@@ -132,13 +124,15 @@ class TimersHalfway(ClusterTest):
 
 
 class SettingsHalfway(ClusterTest):
-    def test_a_new_limit_empties_no_memory_unasked_before_the_format_has_risen(self):
+    def test_a_new_limit_empties_no_memory_before_the_format_has_risen(self):
         cluster = self.start(nodes_build=LAST_RELEASE, hosts=3)
         cluster.deploy("shop")
+        cluster.insist("shop", "POST", "/transfer", TRANSFER, fresh_key())
         cluster.kill("c1", how=signal.SIGTERM)
         cluster.up()
-        self.assertRefused(cluster.run("upgrade", "shop", "--rate-limit=100", check=False), "--discard-memory")
-        cluster.run("upgrade", "shop", "--rate-limit=100", "--discard-memory")
+        cluster.run("upgrade", "shop", "--rate-limit=100")
+        self.assertEqual(cluster.insist("shop", "POST", "/transfer", TRANSFER, fresh_key()).json["seq"], 2)
+        self.assertEqual(cluster.guest("shop")["clock_format"], LAST_FORMAT)
 
 
 class NewerBackups(ClusterTest):

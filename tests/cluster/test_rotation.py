@@ -298,7 +298,7 @@ class ByHand(RotationTest):
         self.assertTrue((step := self.step())["restart_etcd"])
         self.assertIn("so must the clients", step["done"])
         self.assertRefused(self.rotate("token", folder=self.own, check=False), "under way")
-        self.copy("h1", "h2", "g1", "c1", "a1", "e1")
+        self.copy("h1", "h2", "g1", "c1", "a1", "a2", "a3", "e1")
         self.assertAwaits("h3", "e1")
         self.restart_etcd()
         self.copy("h3")
@@ -306,7 +306,7 @@ class ByHand(RotationTest):
         self.assertEqual(self.step()["step"], 2)
         self.copy("h1", files="node.crt")
         wait_until("h1 finds the key wrong", lambda: cluster.metrics("h1")["tercet_credentials_fault"])
-        self.copy("h1", "h2", "h3", "g1", "c1", "a1")
+        self.copy("h1", "h2", "h3", "g1", "c1", "a1", "a2", "a3")
         self.assertAwaits("e1")
         self.copy("e1")
 

@@ -25,6 +25,13 @@ class Stores(BucketTest):
         self.restore_from_s3()
         self.assertEqual(self.pay(), 2)
 
+    def test_a_refill_repeats_a_request_that_has_timed_out(self):
+        self.open_till()
+        timeouts = [(400, b"<Error><Code>RequestTimeout</Code></Error>")]
+        self.bucket.failure = lambda method, name: method == "GET" and name.endswith(".0") and timeouts and timeouts.pop()
+        self.restore_from_s3()
+        self.assertEqual((timeouts, self.pay()), ([], 2))
+
     def test_an_object_that_cannot_be_read_costs_only_its_guest_and_stays(self):
         self.cluster.deploy("other", "probe")
         self.await_copy()
@@ -51,20 +58,13 @@ class Stores(BucketTest):
 
 
 class Stops(BucketTest):
-    def test_a_stop_is_in_the_copy_when_it_is_answered(self):
+    def test_a_guest_that_was_stopped_in_an_outage_of_s3_comes_back_only_for_a_review(self):
         self.open_till()
-        self.launch("a1", flags=["--close-every=1h"])
+        self.bucket.failure = lambda method, _: method == "PUT" and 403
         self.pay()
         self.cluster.run("stop", "till", "--yes")
-        self.restore_from_s3()
-        self.assertFalse(self.cluster.guest("till"))
-        self.assertRestores(2, "--force")
-
-    def test_a_store_that_fails_does_not_forbid_a_stop(self):
-        self.cluster.deploy("till")
-        self.bucket.failure = lambda method, _: method == "PUT" and 403
-        self.cluster.run("stop", "till", "--yes")
-        wait_until("it says so", lambda: "S3 still lacks the stop" in self.log_of("a1").read_text())
+        self.assertIn("Brought back till, last started at", self.restore_from_s3().stdout)
+        self.assertEqual(self.pay(), 2)
 
 
 class Folders(BucketTest):

@@ -41,7 +41,7 @@ class SeatDown(ClusterTest):
         cluster = self.start(hosts=3)
         key = cluster.folder / "signing.txt"
         key.write_text("whsec_" + "A" * 32)
-        cluster.deploy("shop", "notifier", "--restart-on-crash", "--overlap", "--env=VERSION=1", f"--secret=signing={key}",
+        cluster.deploy("shop", "notifier", "--restart-on-crash", "--env=VERSION=1", f"--secret=signing={key}",
                        f"--env=HOOKS={merchant.origin}/hook", "--allow-call", merchant.origin)
         self.assertEqual(cluster.insist("shop", "POST", "/send", f"{merchant.origin}/held").status, 200)
         wait_until("the merchant has it", lambda: merchant.posts)
@@ -76,8 +76,8 @@ class SeatDown(ClusterTest):
 class TwoDisksAreLostMeanwhile(ClusterTest):
     BODY = b"x" * 900_000
 
-    def setUp(self):
-        cluster = self.start(hosts=3)
+    def lose_the_third_seat(self, **flags):
+        cluster = self.start(hosts=3, **flags)
         cluster.deploy("shop", "probe")
         for _ in range(30):
             self.assertEqual(cluster.insist("shop", "POST", "", self.BODY).status, 200)
@@ -104,17 +104,22 @@ class TwoDisksAreLostMeanwhile(ClusterTest):
                 file.unlink()
         self.cluster.up()
 
-    def test_a_gateway_that_lives_on_has_all_that_was_saved(self):
-        self.park_much()
-        self.lose_two_disks()
-        self.cluster.await_whole()
+    def assertAllSavedAreDelivered(self):
         self.assertEqual(self.cluster.insist("shop", "POST", "").status, 200)
         for sent, key in self.saved:
             reply = self.cluster.insist("shop", "POST", "", sent, key)
             self.assertEqual((reply.status, reply.headers["Idempotent-Replayed"]), (200, "true"))
 
-    def test_a_recovery_that_is_forced_under_a_stranded_gateway_needs_no_restart(self):
+    def test_a_gateway_that_lives_on_has_all_that_was_saved(self):
+        self.lose_the_third_seat()
+        self.park_much()
+        self.lose_two_disks()
+        self.cluster.await_whole()
+        self.assertAllSavedAreDelivered()
+
+    def strand_the_gateway_and_recover(self, archivers):
         """The backup has the two seats cut their logs before anything is parked, so no new gateway gets that part."""
+        self.lose_the_third_seat(archivers=archivers)
         cluster = self.cluster
         wait_until("it is paused", lambda: cluster.guest("shop")["state"] == "paused")
         cluster.run("backup", "shop", cluster.folder / "shop.backup")
@@ -124,4 +129,11 @@ class TwoDisksAreLostMeanwhile(ClusterTest):
         self.assertEqual(cluster.insist("shop", "POST", "", b"x", fresh_key() | SAVE).status, 202)
         self.lose_two_disks()
         wait_until("it is forced", lambda: cluster.run("recover", "shop", "--force", check=False).returncode == 0)
-        wait_until("it serves", lambda: cluster.guest("shop")["state"] == "serving", 10)
+
+    def test_a_recovery_that_is_forced_under_a_stranded_gateway_needs_no_restart(self):
+        self.strand_the_gateway_and_recover(archivers=0)
+        wait_until("it serves", lambda: self.cluster.guest("shop")["state"] == "serving", 10)
+
+    def test_the_archive_has_all_that_was_saved_though_the_gateway_changed(self):
+        self.strand_the_gateway_and_recover(archivers=3)
+        self.assertAllSavedAreDelivered()

@@ -99,7 +99,7 @@ class Siblings(ShopTest):
             cluster.send(signal.SIGSTOP, "a1")
             self.destroy_site()
             cluster.up()
-            cluster.run("restore", "--site")
+            cluster.run("restore", "--site", "--accept-loss")
             self.assertEqual(cluster.insist("books", "POST", "/books").body.decode(), f"{order} 0")
 
     def call_a_callee_that_stops(self, pool):

@@ -21,6 +21,7 @@ class Standbys(ClusterTest):
         # At this rate its 64 MiB take 4 s, even when they are urgent.
         self.start(hosts=6, machines=6, transfer_mib=16)
         self.start_load(["h1,h2,h3"], "--env=STATE_MIB=64")
+        faults.order_snapshot(self.cluster, "load-1")
         for fault in (faults.paused, faults.killed):
             standby, victim = self.await_standby("load-1"), self.cluster.seats("load-1")[0]
             with fault(self.cluster, victim):
@@ -28,6 +29,32 @@ class Standbys(ClusterTest):
                 self.load.await_replies()
             self.assertIn(standby, self.cluster.seats("load-1"))
         self.verify(max_pause="2s")
+
+    def lose_a_host_with_no_copy(self):
+        cluster = self.cluster
+        cluster.kill("h1")
+        wait_until("it is replaced", lambda: "h1" not in cluster.seats("load-1"))
+        cluster.await_whole()
+        self.assertEqual([cluster.metrics(host)["tercet_host_snapshot_bytes_supplied_total"]
+                          for host in ("h2", "h3")], [0, 0])
+        self.load.await_replies()
+        self.assertEqual(cluster.guest("load-1")["divergences"], 0)
+        self.verify(max_pause="2s")
+
+    @quiet
+    def test_a_guest_with_no_snapshot_yet_and_no_standby_needs_no_copy(self):
+        # A copy of its 56 MiB would take over 3 s.
+        self.start(hosts=4, machines=4, transfer_mib=16)
+        self.start_load(["h1,h2,h3"], "--env=STATE_MIB=56")
+        wait_until("it is past its first checkpoint", lambda: self.cluster.guest("load-1")["snapshot_mib"])
+        self.lose_a_host_with_no_copy()
+
+    @quiet
+    def test_a_large_guest_with_no_snapshot_yet_gets_its_fourth_replica_with_no_copy(self):
+        self.start(hosts=4, machines=4, transfer_mib=16)
+        self.start_load(["h1,h2,h3"], "--env=STATE_MIB=64")
+        self.assertEqual(self.await_standby("load-1"), "h4")
+        self.lose_a_host_with_no_copy()
 
     @quiet
     def test_a_seat_that_diverges_pauses_nothing(self):
@@ -37,6 +64,7 @@ class Standbys(ClusterTest):
         with mock.patch.dict(os.environ, LD_PRELOAD=str(BUILD / "tests/cluster/libslow_reads.so")):
             cluster.up()
         self.start_load(["h1,h2,h3"], "--env=STATE_MIB=64")
+        faults.order_snapshot(self.cluster, "load-1")
         self.await_standby("load-1")
         victim = min(cluster.seats("load-1"))
         snapshot = cluster.data_dir(victim) / f"snapshot-{cluster.guest('load-1')['id']:016x}"
@@ -54,6 +82,7 @@ class Standbys(ClusterTest):
         cluster.deploy("big", "payments", "--on=h1,h2,h3", "--memory-mib=256", "--env=STATE_MIB=100")
         cluster.deploy("shop", "payments", "--on=h3,h4,h5")
         self.assertEqual(cluster.insist("big", "GET", "/total").status, 200)
+        faults.order_snapshot(cluster, "big")
         snapshot = f"snapshot-{cluster.guest('big')['id']:016x}"
         wait_until("its state is in its snapshots", lambda: all(any(
             file.stat().st_size > 100 << 20 for file in cluster.data_dir(host).glob(snapshot))

@@ -1,8 +1,9 @@
 """Timers, webhooks and secrets. tests/languages/test_notifiers.py has the other SDKs."""
 
 import base64
+import itertools
 
-from harness import ClusterTest, wait_until, wasm
+from harness import ClusterTest, fresh_key, wait_until, wasm
 from notifier_cases import NotifierCases
 
 
@@ -21,6 +22,17 @@ class TimersAndSecrets(NotifierCases, ClusterTest):
         wait_until("an attempt fails", lambda: "status 503" in cluster.run("logs", "shop").stdout)
         wait_until("it is booked", lambda: cluster.insist("ledger", "POST", "/open").body == b"1")
 
+    def test_a_guest_that_failed_at_a_webhook_gets_it_again(self):
+        cluster = self.start(hosts=6)
+        url = cluster.deploy("ledger", "mirror")
+        (key := cluster.folder / "signing.txt").write_text("secret")
+        cluster.deploy("shop", "notifier", f"--secret=signing={key}", f"--env=HOOKS={url}/forward", "--env=VERSION=1",
+                       "--allow-call", url.partition("/g/")[0])
+        cluster.insist("shop", "POST", "/set", "paid 0", fresh_key())
+        probes = itertools.count(1)
+        wait_until("the guest has seen a second attempt",
+                   lambda: int(cluster.insist("ledger", "POST", "/echo", None, fresh_key()).headers["X-Count"]) - next(probes) > 1)
+
     def test_they_outlive_an_upgrade_dead_nodes_and_a_restore(self):
         self.start_notifier()
         cluster = self.cluster
@@ -32,7 +44,7 @@ class TimersAndSecrets(NotifierCases, ClusterTest):
         cluster.up()
         cluster.await_whole()
         self.ask("/set", "late 3000")
-        cluster.run("stop", "shop", "--yes", "--backup", cluster.folder / "shop.backup")
+        cluster.run("stop", "shop", "--yes", "--backup", cluster.folder / "shop.backup", "--plain")
         cluster.run("restore", "shop", cluster.folder / "shop.backup", "--continue")
         self.merchant.refused = set()
         for name in ("early", "late"):

@@ -2,11 +2,13 @@
 
 import concurrent.futures
 import json
+import pathlib
+import re
+import shutil
 import signal
 import time
 
-from harness import ClusterTest, request, tercet, wait_until, wasm
-from test_rolling_upgrade import FORMAT4_RELEASE, LAST_RELEASE
+from harness import ClusterTest, request, tercet, wait_until
 
 
 class Etcd(ClusterTest):
@@ -27,6 +29,16 @@ class Etcd(ClusterTest):
         members = cluster.admin("c1", "GET", "/v1/etcd/health").json
         self.assertEqual([bool(member["fault"]) for member in members], [True] * 3)
 
+    def test_controllers_measure_which_member_is_lost(self):
+        cluster = self.start(hosts=3, archivers=0, etcd_members=3)
+
+        def health():
+            return sorted(re.findall(rb"^tercet_etcd_member_healthy{.*} (\d)", cluster.admin("c1", "GET", "/metrics").body,
+                                     re.MULTILINE))
+        wait_until("all are healthy", lambda: health() == [b"1"] * 3)
+        cluster.kill("e3")
+        wait_until("one is not", lambda: health() == [b"0", b"1", b"1"])
+
     def test_a_roll_without_tls_waits_for_every_member(self):
         cluster = self.start(hosts=4, machines=4, archivers=0, etcd_members=3, no_tls=True)
         cluster.kill("e3")
@@ -34,6 +46,15 @@ class Etcd(ClusterTest):
 
 
 class Commands(ClusterTest):
+    def test_the_status_names_each_nodes_release(self):
+        cluster = self.start(hosts=3, archivers=1)
+        release = re.search(r"\d+\.\d+\.\d+", tercet("--version").stdout)[0]
+        status, table = cluster.status(), cluster.run("status").stdout
+        for role in ("hosts", "gateways", "controllers", "archivers"):
+            self.assertEqual({node["release"] for node in status[role]}, {release}, role)
+            self.assertRegex(table, rf"\n{status[role][0]['id']} .* {release} ")
+        self.assertNotIn("Releases:", table)
+
     def test_clients_of_a_guest_that_is_held_for_its_stop_are_told_so(self):
         cluster = self.start(hosts=3, archivers=0)
         cluster.deploy("shop")
@@ -58,17 +79,6 @@ class Commands(ClusterTest):
                 begun.unlink()
             roll.result()
         self.assertEqual([host["id"] for host in cluster.status()["hosts"] if host["state"] != "up"], ["h5"])
-
-    def test_a_tenant_is_told_why_an_old_guest_takes_no_secret(self):
-        cluster = self.start(nodes_build=LAST_RELEASE, hosts=4)
-        cluster.run("token", "ann", "--out", file := cluster.folder / "ann.json")
-        cluster.deploy("shop", "payments", "--tenant=ann")
-        cluster.down()
-        cluster.up()
-        wait_until("the format rises", lambda: cluster.guest("shop")["format"] > 3)
-        tercet("upgrade", "shop", wasm("payments"), "--cluster", file)
-        done = tercet("secret", "set", "shop", "bank", "--cluster", file, input="example", check=False)
-        self.assertRefused(done, "tercet stop --backup")
 
     def test_an_order_ends_soon_after_its_silent_leader_is_replaced(self):
         cluster = self.start(hosts=3, gateways=1, controllers=2, archivers=0)
@@ -97,13 +107,10 @@ class Commands(ClusterTest):
             cluster.run("restore", "shop", backup, "--password-file", password)
             backup.unlink()
 
-    def test_a_backup_that_the_last_release_made_under_utf16_opens_with_that_file(self):
-        cluster = self.start(nodes_build=FORMAT4_RELEASE, hosts=3)
-        password, backup = cluster.folder / "password", cluster.folder / "backup"
-        password.write_text("seven green doors\r\n", encoding="utf-16")
-        cluster.deploy("shop")
-        tercet("stop", "shop", "--yes", "--backup", backup, "--password-file", password, "--cluster", cluster.file,
-               program=FORMAT4_RELEASE / "tercet")
+    def test_a_backup_that_an_old_release_made_under_utf16_opens_with_that_file(self):
+        cluster = self.start(hosts=3)
+        (password := cluster.folder / "password").write_text("seven green doors\r\n", encoding="utf-16")
+        backup = shutil.copy(pathlib.Path(__file__).parents[1] / "old_data/utf16_password.backup", cluster.folder)
         cluster.run("restore", "shop", backup, "--password-file", password)
 
     def test_a_token_that_cannot_be_written_leaves_the_former_in_force(self):

@@ -3,7 +3,7 @@
 import shutil
 
 import faults
-from harness import wait_until
+from harness import wait_until, wasm
 from tills import TillTest
 
 
@@ -17,13 +17,13 @@ class IncompleteSets(TillTest):
         cluster.run("restore", "till", "--from-archive")
         self.assertEqual(self.pay(), 2)
 
-    def test_with_one_of_three_a_new_guest_is_not_stopped_until_the_others_have_it(self):
+    def test_with_one_of_three_a_new_guest_starts_only_once_the_others_are_there(self):
         cluster = self.start(hosts=3, archivers=3)
         self.forget("a2", "a3")
+        self.assertRefused(cluster.run("deploy", "till", wasm("payments"), check=False), "must answer first")
+        cluster.up()
         cluster.deploy("till")
         self.assertEqual(self.pay(), 1)
-        self.assertRefused(cluster.run("stop", "till", "--yes", check=False), "archivers lack")
-        cluster.up()
         cluster.run("stop", "till", "--yes")
         cluster.run("restore", "till", "--from-archive")
         self.assertEqual(self.pay(), 2)
@@ -44,7 +44,7 @@ class IncompleteSets(TillTest):
 
 
 class AfterARebuild(TillTest):
-    def test_a_new_guest_is_not_stopped_before_the_archiver_is_back(self):
+    def test_a_new_guest_does_not_start_before_the_archiver_is_back(self):
         cluster = self.start(hosts=9, archivers=1)
         cluster.deploy("old")
         self.await_archived()
@@ -52,12 +52,12 @@ class AfterARebuild(TillTest):
             cluster.kill("e1")
             shutil.rmtree(cluster.folder / "etcd")
             (cluster.folder / "etcd").mkdir(mode=0o700)
-            cluster.run("rebuild", "--dir", cluster.folder)
-            cluster.deploy("till")
-            cluster.deploy("anns", "payments", "--tenant=ann")
-            self.assertEqual(self.pay(), 1)
-            for stop in [self.begin("stop", name, "--yes") for name in ("till", "anns")]:
-                self.assertIn("archivers lack", stop.communicate()[0])
+            self.assertRefused(cluster.run("rebuild", "--dir", cluster.folder, check=False), "only archivers can tell")
+            for flags in ([], ["--tenant=ann"]):
+                self.assertRefused(cluster.run("deploy", "till", wasm("payments"), *flags, check=False), "archivers")
+        cluster.run("rebuild", "--dir", cluster.folder)
+        cluster.deploy("till")
+        self.assertEqual(self.pay(), 1)
         self.await_archived()
         cluster.run("stop", "till", "--yes")
         cluster.run("restore", "till", "--from-archive")
@@ -75,11 +75,10 @@ class Stops(TillTest):
             cluster.kill("e1")
             shutil.rmtree(cluster.folder / "etcd")
             (cluster.folder / "etcd").mkdir(mode=0o700)
-            cluster.run("rebuild", "--dir", cluster.folder)
-            self.assertEqual(cluster.guest("till")["archive"]["archivers"], [])
-            self.assertEqual(self.pay(), 1)
-            self.assertRefused(cluster.run("stop", "till", "--yes", check=False), "archivers lack")
-        self.assertEqual(self.pay(), 2)
+            self.assertRefused(cluster.run("rebuild", "--dir", cluster.folder, check=False), "only archivers can tell")
+            self.assertRefused(cluster.run("stop", "till", "--yes", check=False), "no guest named till")
+        cluster.run("rebuild", "--dir", cluster.folder)
+        self.assertEqual((self.pay(), cluster.guest("till")["archive"]["archivers"]), (1, ["a1"]))
 
     def test_a_quarantined_guest_is_not_deleted_for_want_of_a_gateway(self):
         cluster = self.cluster

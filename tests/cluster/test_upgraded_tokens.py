@@ -1,63 +1,60 @@
-"""The callers' token of an upgrade counts from its takeover, though no controller is up to record that."""
+"""An upgrade changes no callers' token. Its command sets a new one first, and takes one away last."""
 
 import concurrent.futures
-import subprocess
 
-from harness import TERCET, fresh_key, request, wait_until, wasm
+from harness import fresh_key, request, wait_until, wasm
 from shops import ShopTest
 
 
 class UpgradedTokens(ShopTest):
-    def check_change_from(self, former):
+    def hold_an_upgrade(self, pool, former, flag):
         cluster = self.start(hosts=3, gateways=2)
         url = self.open_shop("shop", "--gateway=g1", *([f"--caller-token={former}"] if former else []))
         self.bank.held.add(1)
         request("POST", url + "/charge", {"card": 1, "amount": 5}, fresh_key() | {"Prefer": "respond-async"}, token=former)
         wait_until("the bank has a call, which holds the upgrade up", lambda: self.bank.arrivals)
-        command = self.enterContext(subprocess.Popen(
-            [TERCET, "upgrade", "shop", wasm("mirror"), "--discard-memory", "--caller-token=next", "--cluster", cluster.file],
-            stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
-        self.addCleanup(command.kill)
+        upgrade = pool.submit(cluster.run, "upgrade", "shop", wasm("mirror"), "--discard-memory", "--time-limit=60s", flag)
         wait_until("it is ordered", lambda: all(cluster.metrics(host)["tercet_host_modules"] == 2 for host in cluster.ids("h")))
-        cluster.kill("c1")
-        self.bank.answering.set()
-        wait_until("it has taken over", lambda: request("GET", url + "/echo", token=former).status != 200 and
-                   request("GET", url + "/echo", token="next").status == 200)
+        return upgrade, [f"{cluster.nodes[gateway]['url']}/g/shop/echo" for gateway in ("g1", "g2")]
 
+    def check_change_from(self, former):
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            upgrade, urls = self.hold_an_upgrade(pool, former, "--caller-token=next")
+            for url in urls:
+                for wrong in (None, former, "guessed"):
+                    self.assertProblem(request("GET", url, token=wrong), 401)
+            self.assertFalse(upgrade.done())
+            self.bank.answering.set()
+            upgrade.result()
         key = fresh_key()
-        for gateway in ("g1", "g2"):
-            echo = f"{cluster.nodes[gateway]['url']}/g/shop/echo"
-            reply = request("GET", echo, None, key, token="next")
-            self.assertEqual((reply.status, "Idempotent-Replayed" in reply.headers), (200, gateway == "g2"))
+        for url in urls:
+            reply = request("GET", url, None, key, token="next")
+            self.assertEqual((reply.status, "Idempotent-Replayed" in reply.headers), (200, url == urls[1]))
             self.assertNotIn("next", str(reply.headers) + reply.body.decode())
-            for wrong in (None, former, "guessed"):
-                self.assertProblem(request("GET", echo, None, key, token=wrong), 401)
-        cluster.up()
-        wait_until("etcd knows", lambda: cluster.guest("shop")["revision"] == 1)
-        self.assertIn("Idempotent-Replayed", request("GET", url + "/echo", None, key, token="next").headers)
+            self.assertProblem(request("GET", url, None, key, token=former), 401)
 
-    def test_a_first_token(self):
+    def test_a_first_token_shuts_strangers_out_before_the_new_program_starts(self):
         self.check_change_from(None)
 
-    def test_another_token(self):
+    def test_another_token_does_too(self):
         self.check_change_from("former")
 
-    def test_no_stranger_whom_an_upgrade_holds_reaches_the_program_that_has_a_token(self):
-        cluster = self.start(hosts=3)
-        url = self.open_shop("shop")
-        self.bank.held.add(1)
-        self.charge(1, fresh_key() | {"Prefer": "respond-async"})
-        wait_until("the bank has a call, which holds the upgrade up", lambda: self.bank.arrivals)
-        with concurrent.futures.ThreadPoolExecutor(64) as pool:
-            upgrade = pool.submit(cluster.run, "upgrade", "shop", wasm("mirror"), "--discard-memory", "--caller-token=next")
-            asked = []
-
-            def is_one_held():
-                asked.append(pool.submit(request, "GET", url + "/echo"))
-                return concurrent.futures.wait(asked[-1:], timeout=1).not_done and cluster.guest("shop")["upgrading"]
-
-            wait_until("a request is held", is_one_held)
+    def test_a_guest_is_opened_only_after_its_upgrade(self):
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            upgrade, (url, _) = self.hold_an_upgrade(pool, "former", "--no-caller-token")
+            self.assertProblem(request("GET", url), 401)
             self.bank.answering.set()
-        upgrade.result()
-        self.assertNotIn(200, [each.result().status for each in asked])
-        self.assertProblem(asked[-1].result(), 401)
+            upgrade.result()
+        wait_until("it is open", lambda: request("GET", url).status == 200)
+
+    def test_an_upgrade_that_fails_leaves_the_guest_guarded_and_says_by_which_token(self):
+        cluster = self.start(hosts=3)
+        url = cluster.deploy("shop", "mirror", "--caller-token=former") + "/echo"
+        self.assertRefused(cluster.run("upgrade", "shop", "--mips=0", "--caller-token=next", check=False), "in force all the same")
+        self.assertRefused(cluster.run("upgrade", "shop", "--mips=0", "--no-caller-token", check=False), "mips")
+        for change in ({"caller_token": "other"}, {"no_caller_token": True}):
+            refused = cluster.admin(cluster.leader(), "POST", "/v1/guests/shop/upgrade", change)
+            self.assertEqual(refused.status, 400)
+            self.assertIn(b"tercet caller-token", refused.body)
+        wait_until("the new token works", lambda: request("GET", url, token="next").status == 200)
+        self.assertProblem(request("GET", url), 401)

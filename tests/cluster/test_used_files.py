@@ -1,49 +1,49 @@
 """The file of a planned move has one successor, whatever becomes of etcd."""
 
 import shutil
-import signal
 
-from harness import wait_until
+from harness import fresh_key, request
 from sites import SiteTest
 
 
 class UsedFiles(SiteTest):
     def stop_shop(self, archivers):
         self.file = self.start(hosts=3, gateways=1, archivers=archivers).folder / "final"
-        self.cluster.deploy("shop")
+        self.open_shop("shop")
         self.cluster.run("stop", "shop", "--yes", "--backup", self.file)
 
     def continue_a_copy(self):
+        self.key = fresh_key()
         self.cluster.run("restore", "shop", shutil.copy(self.file, self.file.with_name("copy")), "--continue")
+        self.assertEqual(self.charge(1, self.key).status, 200)
 
-    def assertUsedUp(self):
-        self.assertRefused(self.cluster.run("restore", "twin", self.file, "--continue", check=False), "restored already")
+    def assertGivesAFork(self):
+        self.assertIn("reviewed", self.cluster.run("restore", "twin", self.file, "--continue").stdout)
+        self.assertProblem(request("POST", self.cluster.guest("twin")["url"] + "/charge", {"card": 1, "amount": 5}, self.key), 423)
+        self.assertEqual(self.bank.arrivals, [1])
 
-    def test_a_note_of_a_restore_with_no_answer_counts_under_a_new_etcd(self):
+    def test_a_copy_of_a_file_is_not_continued_on_another_cluster(self):
+        self.stop_shop(archivers=3)
+        self.continue_a_copy()
+        self.start(hosts=3)
+        self.assertGivesAFork()
+
+    def test_a_lost_etcd_without_archivers_continues_no_file(self):
         self.stop_shop(archivers=0)
-        self.cluster.send(signal.SIGSTOP, "h1", "h2")
-        restore = self.begin("restore", "shop", self.file, "--continue")
-        wait_until("it has begun", self.file.with_suffix(".used").exists)
-        restore.kill()
+        self.continue_a_copy()
         self.lose_site()
         self.open_new_site()
-        self.assertUsedUp()
+        self.assertGivesAFork()
 
-    def test_the_controller_remembers_it(self):
-        self.stop_shop(archivers=0)
-        self.continue_a_copy()
-        wait_until("it is on its disk", lambda: any(
-            b'"successor":"shop"' in file.read_bytes() for file in self.cluster.folder.glob("controllers/**/lasting")))
-        self.end("e1", "c1")
-        shutil.rmtree(self.cluster.folder / "etcd")
-        self.cluster.run("rebuild", "--dir", self.cluster.folder)
-        self.assertUsedUp()
-
-    def test_the_archiver_tells_a_new_site(self):
+    def test_a_new_site_knows_that_it_was_used(self):
         self.stop_shop(archivers=1)
         self.continue_a_copy()
-        self.await_archived()
         self.lose_site()
         self.open_new_site("a1")
-        wait_until("etcd has the record", lambda: self.etcd().items("/tercet/state/recent-backups/"))
-        self.assertUsedUp()
+        self.assertRefused(self.cluster.run("restore", "twin", self.file, "--continue", check=False), "restored already")
+
+    def test_a_new_site_with_the_same_archivers_continues_an_unused_file(self):
+        self.stop_shop(archivers=1)
+        self.lose_site()
+        self.open_new_site("a1")
+        self.continue_a_copy()

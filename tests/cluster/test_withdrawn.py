@@ -5,20 +5,21 @@ import datetime
 import json
 import os
 import signal
+import subprocess
 import time
 from unittest import mock
 
 from going_back import GoingBack
-from harness import BUILD, ClusterTest, fresh_key, request, tercet, wait_until
+from harness import BUILD, TERCET, ClusterTest, fresh_key, request, tercet, wait_until
 from notifier_cases import Merchant
-from test_rolling_upgrade import FORMAT4_RELEASE
+from test_rolling_upgrade import LAST_RELEASE
 
 PARTNER = "https://partner.invalid"
 
 
 class Withdrawn(GoingBack):
     def setUp(self):
-        cluster = self.start(hosts=6, archivers=1)
+        cluster = self.start(hosts=6, archivers=3)
         self.dropped, self.kept = self.enterContext(Merchant()), self.enterContext(Merchant())
         self.backup, self.fresh, leaked = (cluster.folder / name for name in ("backup", "fresh", "leaked"))
         self.fresh.write_text("fresh")
@@ -32,10 +33,10 @@ class Withdrawn(GoingBack):
                        *(f"--allow-call={origin}" for origin in (self.dropped.origin, self.kept.origin, PARTNER)))
         self.assertEqual(self.ask("/charge", self.dropped.origin, "leaked").status, 200)
         self.await_archived()
-        cluster.run("backup", "shop", self.backup)
+        cluster.run("backup", "shop", self.backup, "--plain")
         self.moment = datetime.datetime.now(datetime.timezone.utc).isoformat()
         time.sleep(1)
-        self.copy("etcd", "controllers")
+        self.copy("etcd")
         cluster.await_whole()
 
         cluster.run("caller-token", "shop", self.fresh)
@@ -44,8 +45,6 @@ class Withdrawn(GoingBack):
         cluster.run("token", "ann", "--out", cluster.folder / "fresh-ann.json")
         cluster.run("token", "bob", "--revoke", "--max-guests=1")
         cluster.run("revoke", "stolen", "--force")
-        self.await_remembered("revoked/stolen")
-        # A call leaves only once the archiver has synced.
         self.assertEqual(self.ask("/charge", self.kept.origin).status, 200)
 
     def ask(self, path, body, token="fresh", name="shop"):
@@ -117,34 +116,28 @@ class Withdrawn(GoingBack):
     def test_an_old_etcd(self):
         self.cluster.down()
         self.put_back("etcd")
-        self.wipe("archive/a1")
         self.cluster.up()
         self.check()
         self.assertTrue(self.works("fresh-ann.json"))
 
-    def test_an_old_etcd_and_an_old_controller(self):
+    def test_an_old_etcd_and_an_emptied_archiver(self):
         self.cluster.down()
-        self.put_back("etcd", "controllers")
+        self.put_back("etcd")
+        self.wipe("archive/a1")
         self.cluster.up()
         self.check()
         self.assertTrue(self.works("fresh-ann.json"))
 
     def test_a_rebuild(self):
         self.cluster.down()
-        self.wipe("etcd", "archive/a1")
-        self.rebuild()
-        self.check()
-
-    def test_a_rebuild_with_a_new_controller(self):
-        self.cluster.down()
-        self.wipe("etcd", "controllers")
+        self.wipe("etcd")
         self.rebuild()
         self.check()
 
     def test_a_lost_site(self):
         self.destroy_site()
         self.cluster.up()
-        self.cluster.run("restore", "--site")
+        self.cluster.run("restore", "--site", "--accept-loss")
         self.check()
         self.assertTrue(self.works("fresh-ann.json"))
         self.restore_the_file("copy")
@@ -194,7 +187,7 @@ class Doubts(GoingBack):
         self.assertEqual(self.charge(1).status, 200)
 
     def test_a_change_under_an_older_leader_counts(self):
-        cluster = self.open_ledger(nodes_build=FORMAT4_RELEASE, controllers=2)
+        cluster = self.open_ledger(nodes_build=LAST_RELEASE, controllers=2)
         cluster.kill("c1")
         cluster.up()
         wait_until("the new release leads", lambda: cluster.leader() == "c1")
@@ -203,23 +196,51 @@ class Doubts(GoingBack):
         self.set_token("fresh")
         cluster.down()
         cluster.up()
-        self.assertIn(self.stop_and_restore(), ([], ["fresh"]))
+        self.assertEqual(self.stop_and_restore(), ["fresh"])
 
-    def test_what_a_late_archiver_knows_is_merged_with_changes_since(self):
-        cluster = self.open_ledger()
-        self.copy("etcd", "controllers")
+    def test_an_old_etcd_takes_no_change_and_no_tenant_until_the_archivers_have_answered(self):
+        cluster = self.open_ledger(archivers=3)
+        cluster.run("token", "ann", "--out", file := cluster.folder / "ann.json")
+        self.copy("etcd")
         self.set_token("fresh")
+        cluster.run("token", "ann", "--revoke")
+        token = json.loads(file.read_text())["token"]
+        cluster.kill("e1", "c1", "g1")
+        self.put_back("etcd")
+        cluster.send(signal.SIGSTOP, "a1", "a2")
+        start = self.enterContext(subprocess.Popen([TERCET, "up", "--dir", cluster.folder, "--detach"], stdout=subprocess.DEVNULL))
+        self.addCleanup(cluster.send, signal.SIGCONT, "a1", "a2")
+        wait_until("a controller leads", lambda: cluster.run("status", "--json", check=False).stdout)
+        self.assertEqual(request("GET", cluster.nodes["c1"]["admin_url"] + "/v1/status", token=token).status, 503)
+        self.assertIn(b"archivers", cluster.admin("c1", "PUT", "/v1/tenants/ann/quota", {"max_guests": 3}).body)
+        cluster.send(signal.SIGCONT, "a1", "a2")
+        start.wait()
+        self.assertEqual(self.tokens(), ["fresh"])
+        self.assertRefused(tercet("status", "--cluster", file, check=False), "revoked")
+
+    def test_an_old_etcd_revives_no_token_though_all_that_knew_of_its_withdrawal_lost_their_disks(self):
+        cluster = self.start(hosts=3, archivers=1)
+        cluster.run("token", "ann", "--out", file := cluster.folder / "ann.json")
+        self.copy("etcd")
+        cluster.run("token", "ann", "--revoke")
         cluster.down()
-        self.put_back("etcd", "controllers")
-        (cluster.folder / "archive").rename(cluster.folder / "old-archive")
+        self.put_back("etcd")
+        self.wipe("archive/a1")
         cluster.up()
-        cluster.await_whole()
-        cluster.run("upgrade", "shop", f"--allow-call={PARTNER}")
-        cluster.run("upgrade", "shop", f"--allow-call={self.bank.origin}")
+        self.assertRefused(tercet("status", "--cluster", file, check=False), "revoked")
+        cluster.run("token", "ann", "--out", file)
+        tercet("status", "--cluster", file)
+
+    def test_an_emptied_archiver_voids_no_token_while_the_leader_runs(self):
+        cluster = self.start(hosts=3, archivers=1)
+        cluster.run("token", "ann", "--out", file := cluster.folder / "ann.json")
         cluster.kill("a1")
-        self.put_back("archive")
+        self.wipe("archive/a1")
         cluster.up()
-        wait_until("only the present token works", lambda: self.tokens() == ["fresh"])
+        cluster.run("token", "bob")
+        cluster.kill("c1")
+        cluster.up()
+        tercet("status", "--cluster", file)
 
     def test_the_restore_of_one_guest_of_a_lost_site_knows_its_withdrawals(self):
         cluster = self.open_ledger()
@@ -235,7 +256,6 @@ class Doubts(GoingBack):
         with mock.patch.dict(os.environ, {"LD_PRELOAD": str((BUILD / "tests/cluster/libcalendar_ahead.so").resolve())}):
             cluster.up()
         cluster.run("token", "ann", "--out", file := cluster.folder / "ann.json")
-        self.await_remembered("tenants/ann")
         cluster.down()
         self.wipe("etcd")
         self.rebuild()

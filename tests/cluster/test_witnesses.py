@@ -1,4 +1,4 @@
-"""After an old or lost etcd, the hosts that are up have a stale ledger. Only a controller or an archiver knows better."""
+"""After an old or lost etcd, the hosts that are up have a stale ledger. Only the archivers know better."""
 
 import faults
 from going_back import GoingBack
@@ -9,7 +9,7 @@ TRANSFER = {"from": 0, "to": 1, "amount": 1}
 
 class Witnesses(GoingBack):
     def setUp(self):
-        self.start(hosts=6, machines=6, gateways=1, archivers=1)
+        self.start(hosts=6, machines=6, gateways=1, archivers=3)
         self.open_ledger("h1,h2,h3")
 
     def open_ledger(self, hosts):
@@ -28,7 +28,8 @@ class Witnesses(GoingBack):
 
     def leave_its_hosts(self):
         """h1 and h2 miss the word to delete."""
-        self.cluster.kill("h1", "h2")
+        with faults.paused(self.cluster, "c1"):  # Or h2 might live to hear that h1 is replaced.
+            self.cluster.kill("h1", "h2")
         wait_until("they are replaced", lambda: not {"h1", "h2"} & set(self.cluster.seats("shop")))
         self.cluster.run("drain", "h3")
         self.pay()
@@ -36,7 +37,6 @@ class Witnesses(GoingBack):
     def stop_unheard(self):
         self.cluster.kill("h1", "h2", "h3")
         self.cluster.run("stop", "shop", "--yes", "--force")
-        self.await_remembered("stopped/")
 
     def assert_rebuild_refuses(self, words, *flags):
         [guest] = self.rebuild(*flags)
@@ -44,35 +44,39 @@ class Witnesses(GoingBack):
         self.assertIn(words, guest["reason"])
         return guest["id"]
 
-    def test_an_archiver_knows_that_etcd_and_the_controller_are_both_old(self):
-        self.copy("etcd", "controllers")
-        self.leave_its_hosts()
-        self.switch_off("h4", "h5", "h6")
-        self.put_back("etcd", "controllers")
-        self.cluster.up()
+    def assert_waits_for_the_archive(self, words="older than its archive"):
+        self.await_reason("shop", words)
         self.assertProblem(request("GET", self.url + "/total"), 503)
-        self.await_reason("shop", "the memory of a1")
 
-    def test_a_rebuild_takes_no_former_seats_that_an_archiver_knows_of(self):
+    def test_former_seats_do_not_serve_under_an_old_etcd(self):
+        self.copy("etcd")
         self.leave_its_hosts()
         self.switch_off("h4", "h5", "h6")
-        self.wipe("etcd", "controllers")
-        self.assert_rebuild_refuses("later seats", "--lost=h3")
+        self.put_back("etcd")
+        self.cluster.up()
+        self.assert_waits_for_the_archive()
 
-    def test_a_rebuild_that_lacks_a_seat_waits_for_the_archivers(self):
-        cluster = self.cluster
+    def test_no_stale_ledger_serves_while_every_node_that_knows_better_is_away(self):
+        self.copy("etcd")
         self.leave_its_hosts()
-        with faults.cut_off(cluster, "a1"):
-            cluster.kill("e1", "c1", "g1", "h3", "h4", "h5", "h6")
-            self.wipe("etcd", "controllers", "hosts/h4", "hosts/h5", "hosts/h6")
-            self.assert_rebuild_refuses("only its archivers", "--lost=h3")
-        wait_until("the archiver has spoken", lambda: "remembers later seats" in self.rebuild("--lost=h3")[0]["reason"])
+        self.switch_off("h4", "h5", "h6")
+        self.put_back("etcd")
+        self.wipe("archive")  # They stay away too.
+        self.cluster.up()
+        self.assert_waits_for_the_archive("archiver")
+
+    def test_former_seats_do_not_serve_after_a_rebuild(self):
+        self.leave_its_hosts()
+        self.switch_off("h4", "h5", "h6")
+        self.wipe("etcd")
+        self.rebuild("--lost=h3")
+        self.assert_waits_for_the_archive()
 
     def test_a_rebuild_takes_no_namesake_that_an_archiver_saw_abandoned(self):
         self.stop_unheard()
         self.open_ledger("h4,h5,h6")
         self.switch_off("h4", "h5", "h6")
-        self.wipe("etcd", "controllers")
+        self.wipe("etcd")
         self.assert_rebuild_refuses("stopped")
 
     def test_a_rebuild_undoes_a_stop_only_by_force(self):
@@ -80,6 +84,7 @@ class Witnesses(GoingBack):
         self.switch_off()
         self.wipe("etcd", "archive/a1")
         self.rebuild("--force", self.assert_rebuild_refuses("stopped"))
+        self.cluster.run("calls", "shop", "--release", "--accept-keys")  # With no archive it is a fork.
         self.pay()
 
     def test_an_old_etcd_undoes_a_stop_only_by_force(self):
@@ -88,16 +93,23 @@ class Witnesses(GoingBack):
         self.switch_off()
         self.put_back("etcd")
         self.cluster.up()
-        self.assertProblem(request("GET", self.url + "/total"), 503)
-        self.await_reason("shop", "was stopped")
-        wait_until("it is forced", lambda: self.cluster.run("recover", "shop", "--force", check=False).returncode == 0)
+
+        def is_removed_again():
+            reply = request("GET", self.url + "/total")
+            self.assertProblem(reply, 404 if reply.status == 404 else 503)
+            return reply.status == 404
+        wait_until("it is removed again", is_removed_again)
+        wait_until("its hosts keep it", lambda: sum(len(host["kept"]) for host in self.cluster.status()["hosts"]) == 3)
+        self.rebuild("--force", self.assert_rebuild_refuses("stopped"))
+        self.assertEqual(self.cluster.guest("shop")["hold"], "review")
+        self.cluster.run("calls", "shop", "--release", "--accept-keys")
         self.pay()
 
     def test_nothing_is_deployed_before_the_rebuild(self):
         self.deploy_after_losing(["e1"], "etcd")
 
-    def test_nothing_is_deployed_before_the_rebuild_though_no_controller_has_its_disk(self):
-        self.deploy_after_losing(["e1", "c1", "h1", "h2", "h3"], "etcd", "controllers")
+    def test_nothing_is_deployed_before_the_rebuild_though_every_host_of_the_guest_is_down(self):
+        self.deploy_after_losing(["e1", "c1", "h1", "h2", "h3"], "etcd")
 
     def deploy_after_losing(self, nodes, *parts):
         cluster = self.cluster

@@ -52,3 +52,6 @@ class TillTest(ShopTest):
         self.assertTrue(self.etcd().write("/tercet/state/routes/guests/till", "damaged"))
         self.cluster.up()
         self.assertEqual(self.cluster.guest("till")["state"], "quarantined")
+        # A new leader issues no token, and stops no guest, until it has heard from the archivers.
+        wait_until("the leader has the register", lambda: self.cluster.run(
+            "token", "anyone", "--out", self.cluster.folder / "anyone.json", check=False).returncode == 0)

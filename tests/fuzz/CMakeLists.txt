@@ -1,10 +1,8 @@
 # libFuzzer targets. README.md says how to run them.
 add_custom_target(fuzzers)
 if(TERCET_FUZZ)
-  file(GLOB fuzzers CONFIGURE_DEPENDS *_fuzzer.cpp)
-  list(LENGTH fuzzers count)
   add_test(NAME fuzz COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run ${PROJECT_BINARY_DIR})
-  set_tests_properties(fuzz PROPERTIES LABELS compute PROCESSORS ${count})
+  set_tests_properties(fuzz PROPERTIES LABELS fuzz)
 endif()
 
 # Where other compilers find libFuzzer's FuzzedDataProvider.h.
@@ -48,7 +46,8 @@ tercet_fuzzer(store tercet::guest::files)
 tercet_fuzzer(sockets tercet::guest::process)
 tercet_fuzzer(http tercet::gateway::front)
 tercet_fuzzer(http2 tercet::platform::http)
-tercet_fuzzer(response tercet::platform::http)
+tercet_fuzzer(tls_records tercet::platform::tls)
+tercet_fuzzer(response tercet::platform::partners)
 tercet_fuzzer(log tercet::host::storage tercet::fakes)
 tercet_fuzzer(snapshot tercet::host::storage tercet::fakes)
 tercet_fuzzer(frame tercet::protocol::follower)

@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "common/base/check.h"
-#include "platform/http/content_coding.h"
 #include "platform/http/parser.h"
+#include "platform/partners/content_coding.h"
 
 namespace tercet::http {
 namespace {

@@ -54,9 +54,9 @@ class Books:
     def posted(self, status):
         return [body for body, answer, _ in self.partner.posts if answer == status]
 
-    def go_through(self, mishap, *flags):
+    def go_through(self, mishap):
         """It strikes with a call open after its reply, two timers set, and a webhook that is being retried."""
-        self.open_shop(*flags)
+        self.open_shop()
         self.partner.refused = {"B"}
         expected = {}
         for path, body, gains in CASES:
@@ -107,12 +107,19 @@ class Books:
                 upgraded.result()
         self.go_through(upgrade)
 
-    def test_an_upgrade_that_overlaps(self):
-        self.go_through(self.upgrade, "--overlap")
-
 
 class InC(Books, ClusterTest):
     LANGUAGE = "c"
+
+    def test_local_time_is_refused_if_tz_names_another_zone_than_utc(self):
+        self.open_shop("--env=TZ=America/New_York")
+        self.ask("/add", "a")
+        for path in ("/localtime", "/mktime"):
+            self.ask(path, status=500)
+        wait_until("the log says why", lambda: "TZ cannot name another zone" in self.cluster.run("logs", "shop").stdout)
+        self.cluster.run("upgrade", "shop", "--env=TZ=UTC")
+        for path in ("/localtime", "/mktime"):
+            self.ask(path)
 
 
 class InRust(Books, ClusterTest):
@@ -122,7 +129,7 @@ class InRust(Books, ClusterTest):
         self.open_shop("--overlap", "--env=PAYS_OUT=1")
         self.ask("/add", "a")
         wait_until("the partner is asked", lambda: self.partner.posts)
-        self.assertRefused(self.cluster.run("upgrade", "shop", "--time-limit=1s", "--env=V=2", check=False), "cannot overlap")
+        self.assertRefused(self.cluster.run("upgrade", "shop", "--time-limit=1s", "--env=V=2", check=False), "did not finish")
         self.assertEqual(len(self.partner.posts), 1)
 
 

@@ -1,10 +1,15 @@
-"""A timer fills the store while charges are open, in the languages whose runtime runs the timers."""
+"""The store fills while charges are open, and each is booked once there is room."""
 
 import concurrent.futures
 
 from harness import BUILD, ClusterTest, Outside, fresh_key, request, wait_until
 
 PAYMENTS = 60
+
+
+class LargeReceipts(Outside.Handler):
+    def do_POST(self):
+        self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 300000\r\n\r\n" + bytes(300_000))
 
 
 def pay(url):
@@ -20,6 +25,12 @@ def pay(url):
 class FullStore(ClusterTest):
     SHARED = {"hosts": 3}
 
+    def raise_quota_once_it_waits(self, name):
+        wait_until("it waits for room", lambda: "--data-mib" in self.cluster.guest(name)["waiting"])
+        self.assertIn(f"{name} waits for room", self.cluster.run("status").stdout)
+        self.assertIn("waits for room", self.cluster.run("logs", name).stdout)
+        self.cluster.run("upgrade", name, "--data-mib=32")
+
     def check_that_every_charge_is_booked(self, name, *flags):
         charges = []
         bank = self.enterContext(Outside(is_held=lambda _, key, __: charges.append(key) or len(charges) > 1))
@@ -33,6 +44,7 @@ class FullStore(ClusterTest):
             request("GET", url + "/hoard")
             wait_until("the timer has taken what it can", lambda: self.cluster.guest(name)["data_used_percent"] > 50)
             bank.answering.set()
+            self.raise_quota_once_it_waits(name)
             self.assertEqual(list(statuses), [200] * PAYMENTS)
 
     def test_javascript_books_every_charge(self):
@@ -40,6 +52,17 @@ class FullStore(ClusterTest):
 
     def test_go_books_every_charge(self):
         self.check_that_every_charge_is_booked("hoarder-go", "--listen")
+
+    def test_charges_are_booked_though_their_handler_waits_for_other_calls_first(self):
+        bank = self.enterContext(Outside(is_held=None))
+        bank.RequestHandlerClass = LargeReceipts
+        self.cluster.run("deploy", "gatherer", BUILD / "languages/gatherer.wasm", "--data-mib=2", f"--env=BANK={bank.origin}/",
+                         "--allow-call", bank.origin)
+        self.addCleanup(self.cluster.run, "stop", "gatherer", "--yes")
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            charge = pool.submit(self.cluster.insist, "gatherer", "POST", "/charge")
+            self.raise_quota_once_it_waits("gatherer")
+            self.assertEqual(charge.result().body, b"10")
 
     def test_a_full_store_sends_what_needs_no_room(self):
         partner = self.enterContext(Outside(is_held=lambda *_: False))

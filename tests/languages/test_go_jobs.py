@@ -45,11 +45,36 @@ class Jobs(ClusterTest):
         self.upgrade("--env=WARMS_UP=1", "--time-limit=1500ms")
         self.assertEqual(self.get("/book"), b"2")
 
-    def test_a_job_that_is_stopped_in_mid_call_books_every_charge(self):
+    def open_bank(self):
         bank = self.enterContext(Outside(is_held=None))
         bank.RequestHandlerClass, bank.charged = Bank, []
+        return bank
+
+    def test_the_hooks_own_call_leaves_after_the_upgrade(self):
+        bank = self.open_bank()
+        self.serve("--allow-call", bank.origin, f"--env=SAYS_GOODBYE={bank.origin}/goodbye")
+        self.upgrade()
+        wait_until("it has left", lambda: bank.charged == ["/goodbye"])
+
+    def charge(self, path):
+        bank = self.open_bank()
         self.serve("--allow-call", bank.origin)
-        self.get(f"/charge?{bank.origin}/")
+        self.get(f"{path}?{bank.origin}/")
+        return bank
+
+    def assertUpgradeBooksEveryCharge(self, bank):
+        wait_until("the job has begun", lambda: len(bank.charged) > 2)
+        self.upgrade("--time-limit=30s")
+        self.assertEqual(int(self.get("/book")), len(bank.charged) + 1)
+
+    def test_a_call_that_a_job_begins_before_the_word_to_save_is_read_is_refused(self):
+        self.assertUpgradeBooksEveryCharge(self.charge("/charge-after-a-poll"))
+
+    def test_a_call_that_a_job_begins_while_the_hook_waits_for_it_is_refused(self):
+        self.assertUpgradeBooksEveryCharge(self.charge("/charge-after-a-sleep"))
+
+    def test_a_job_that_is_stopped_in_mid_call_books_every_charge(self):
+        bank = self.charge("/charge")
         self.get("/churn")
         self.assertRefused(self.upgrade("--env=MIGRATION_FAILS=1", "--time-limit=30s", check=False), "as it started")
         before = len(bank.charged)

@@ -16,6 +16,7 @@ class RecipeShop(ClusterTest):
         cluster = self.start(hosts=3)
         project = cluster.folder / "shop"
         tercet("new", project, "--language", "c")
+        (project / "payments.c").unlink()
         program = re.search(r"cat > shop/main.c <<'END'\n(.*?)\nEND", PAGE.read_text(), re.S)[1]
         (project / "main.c").write_text(program.replace("http://127.0.0.1:9090", bank.origin))
         (project / "token").write_text("t" * 200)

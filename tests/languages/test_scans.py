@@ -1,8 +1,8 @@
-"""A scan of the store lets other requests in. The guests are in scans/."""
+"""A scan of the store lets other requests in, and sees one state of it all the same. The guests are in scans/."""
 
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BUILD, ClusterTest, wait_until
+from harness import BUILD, ClusterTest, fresh_key, wait_until
 
 ROWS = 10_000
 
@@ -45,6 +45,48 @@ class Scans(ClusterTest):
         for _ in range(2):
             cluster.insist("books", "POST", "/fill")
         self.assertEqual(cluster.insist("books", "POST", "/carry").body, b"13 0")
+
+    def test_rust(self):
+        self.check("scans-rust")
+
+
+class ScansBesideWrites(ClusterTest):
+    """Each route has a job commit for as long as its scan lasts, and replies last how often it did."""
+
+    def ask(self, path):
+        reply = self.cluster.insist("books", "POST", path, None, fresh_key())
+        self.assertEqual(reply.status, 200, reply.body)
+        return [int(word) for word in reply.body.split()]
+
+    def fill(self, guest, *flags):
+        self.cluster.run("deploy", "books", BUILD / f"languages/{guest}.wasm", *flags)
+        for _ in range(ROWS // 500):
+            self.ask("/fill")
+
+    def check_reader(self, *deployment):
+        self.start(hosts=3)
+        self.fill(*deployment)
+        keys, size, moves = self.ask("/audit")
+        self.assertEqual((keys, size), (ROWS, 3 * ROWS))
+        self.assertGreater(moves, 3)
+        self.assertEqual(self.ask("/overtaken"), [1])
+
+    def check(self, *deployment):
+        self.check_reader(*deployment)
+        self.cluster.run("stop", "books", "--yes")
+        self.fill(*deployment)
+        count, others = self.ask("/tally")
+        self.assertEqual(count, others + 1, "a write of the scan undid those of others")
+        self.assertGreater(others, 3)
+
+    def test_c(self):
+        self.check_reader("scans-c")
+
+    def test_go(self):
+        self.check("scans-go", "--listen")
+
+    def test_javascript(self):
+        self.check("scans-js")
 
     def test_rust(self):
         self.check("scans-rust")

@@ -8,12 +8,13 @@ import templates
 class Rust(templates.C):
     LANGUAGE = "rust"
     EDITS = [("src/main.rs", "serve(handle)", "serve(additions::handle)"),
-             ("src/main.rs", "use std::error", "mod additions;\nuse std::error")]
+             ("src/main.rs", "use std::error", "mod additions;\nuse std::error"),
+             ("src/main.rs", "on_timer(payments::book)", "on_timer(additions::book)")]
 
 
 class Go(templates.C):
     LANGUAGE = "go"
-    EDITS = []
+    EDITS = [("main.go", "OnTimer(book)", "OnTimer(bookAndCount)")]
 
     def test_the_store_works_in_go_test(self):
         subprocess.run(["/usr/lib/go-1.23/bin/go", "test", "."], cwd=self.project, check=True)

@@ -94,7 +94,8 @@ class Go(JavaScript):
 
     def test_a_save_can_wait_for_a_call_that_is_overdue(self):
         self.serve(f"--env=POLLED={self.partner.origin}/held")
-        self.cluster.run("upgrade", "shop", "--env=POLLED=")
+        self.assertRefused(self.cluster.run("upgrade", "shop", "--env=POLLED=", "--time-limit=1s", check=False), "did not finish")
+        self.cluster.run("upgrade", "shop", "--env=POLLED=", "--discard-memory")
         self.assertEqual(self.cluster.insist("shop", "GET", "/saved").body, b"yes")
 
     def test_an_open_call_does_not_cut_a_save_short(self):

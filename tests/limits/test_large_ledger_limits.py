@@ -1,4 +1,4 @@
-"""The limits of docs/large-ledgers.md that take gigabytes."""
+"""The limits of docs/store.md that take gigabytes."""
 
 from test_large_ledgers import LARGE, LargeLedgerTest
 

@@ -200,6 +200,31 @@ tests:
           - {labels: '{alertname="TercetKeptReplicas"}', value: 1}
           - {labels: '{alertname="TercetSlowReplies"}', value: 1}
 
+  - name: a storm of dials raises an alert, and a few failed handshakes do not
+    interval: 15s
+    input_series:
+      - {series: 'tercet_gateway_dials_dropped_total{node="g1"}', values: 0x8 0+15000x8}
+      - {series: 'tercet_gateway_handshakes_failed_total{node="g1"}', values: 0+150x17}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="TercetClientsCannotConnect"}', eval_time: 2m}
+      - expr: sum by (alertname) (ALERTS{alertname="TercetClientsCannotConnect"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="TercetClientsCannotConnect"}', value: 1}
+
+  - name: a member of etcd that no controller reaches raises an alert
+    interval: 1m
+    input_series:
+      - {series: 'tercet_etcd_member_healthy{node="c1", endpoint="e1"}', values: 1 0x4}
+      - {series: 'tercet_etcd_member_healthy{node="c2", endpoint="e1"}', values: 1 1 1 0 0 0}
+    alert_rule_test:
+      - {alertname: TercetEtcdMemberDown, eval_time: 3m}
+      - alertname: TercetEtcdMemberDown
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: warning, endpoint: e1}
+            exp_annotations: {summary: "The member of etcd at e1 is down, cut off or full."}
+
   - name: a full store raises an alert
     interval: 1m
     input_series:

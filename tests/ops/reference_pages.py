@@ -87,9 +87,12 @@ def commands_page(commands):
         parts += [f"## {command.name}", f"{code(command.usage)}: {command.summary}."]
         parts += [table(["option", "meaning"], rows)] if rows else []
         parts += [f"As for [{other}](#{other}): {', '.join(names)}." for other, names in repeated.items()]
-    return page("Commands", "Commands find their cluster by `--cluster FILE` or the variable `TERCET_CLUSTER`, and "
-                "most take `--json`. A duration is written like `250ms`, `2s`, `10m` or `24h`. An option with `...` "
-                "can be repeated. Defaults are in brackets.", *parts)
+    return page("Commands", "This page lists what `tercet COMMAND --help` prints. [The glossary](glossary.md) "
+                "explains its terms.",
+                "A command finds its cluster through `--cluster FILE` or the environment variable `TERCET_CLUSTER`. "
+                "Most commands print JSON if you add `--json`. Write a duration like `250ms`, `2s`, `10m` or `24h`. "
+                "An option shown with `...` can be repeated. An option's default follows its meaning, in brackets.",
+                *parts)
 
 
 def defaults_page(commands):
@@ -101,7 +104,8 @@ def defaults_page(commands):
         listed.update(options[name])
         parts += [f"## {title}", f"Set by [`tercet {name}`](commands.md#{name}).",
                   table(["option", "default", "meaning"], rows)]
-    return page("Defaults", *parts)
+    return page("Defaults", "This page lists the default settings of guests, tenants and nodes. "
+                "[The glossary](glossary.md) explains its terms.", *parts)
 
 
 def read_metrics(scrape):
@@ -123,6 +127,8 @@ def metrics_page(scrapes_by_role, tenants_scrape):
         sections[role] = {name: row for name, row in rows.items() if name not in common}
     parts = [f"## {title}\n\n" + table(["metric", "type", "meaning"], sorted(rows.values()))
              for title, rows in sections.items()]
-    return page("Metrics", "`tercet prometheus` writes a configuration that collects these, for [a tenant]"
-                "(usage.md#prometheus) or for [the operator](operations.md#watching). A guest's counters start again "
-                "when it changes gateway. Only the leading controller reports on the whole cluster.", *parts)
+    return page("Metrics", "`tercet prometheus` writes a Prometheus configuration that collects these metrics, for "
+                "[a tenant](guest-interface.md#prometheus) or for [the operator](operations.md#watching). "
+                "[The glossary](glossary.md) explains their terms.",
+                "A guest's counters restart from zero when the guest moves to another gateway. "
+                "Only the leading controller reports on the whole cluster.", *parts)

@@ -54,6 +54,10 @@ class Package(unittest.TestCase):
         self.assertIn(f'\nversion = "{version}"', (share / "tercet/sdk/rust/Cargo.toml").read_text())
         self.assertIn(version, re.search("^## .*", (share / "doc/tercet/CHANGELOG.md").read_text(), re.M)[0])
 
+    @unittest.skipUnless("TERCET_LAST_RELEASE" in os.environ, "needs release 0.3.0: make last-release")
+    def test_it_has_the_last_release_where_an_archiver_looks_for_it(self):
+        self.assertEqual(run(self.root / "usr/bin/tercet-0.3.0", "--version").strip(), "0.3.0")
+
     def test_its_documents_link_only_to_files_that_it_has(self):
         links = [page.parent / target for page in (self.root / "usr/share/doc").rglob("*.md")
                  for target in re.findall(r"\]\((?!https?:)([\w./-]+)[#)]", page.read_text())]

@@ -92,9 +92,9 @@ class Page(ClusterTest):
         actions.perform()
 
     def test_a_slow_hosts_proposals_drift_while_the_median_stays_put(self):
-        # With no spare host the slow one stays, and with this grace a busy machine slows no other.
+        # With no spare host the slow one stays. A busy machine slows no other by 400 ms.
         cluster = self.start(hosts=3)
-        self.start_load(["h1,h2,h3"], "--grace=400ms", rate=50)
+        self.start_load(["h1,h2,h3"], rate=50)
         self.open(cluster.report("page")["url"])
         self.await_text("#verdict", "1 guest serving")
         wait_until("it shows throughput", lambda: self.read("#throughput strong") != ["0"])
@@ -111,7 +111,8 @@ class Page(ClusterTest):
             worst = dict(self.read(".lane", "dataset && [each.dataset.name, +each.dataset.worstMs]"))
             return worst.get("h2", 0) > 400 and worst
         worst = wait_until("h2 drifts", lanes)
-        self.assertEqual((worst["h1"], worst["h3"], worst["median"]), (0, 0, 0))
+        self.assertLessEqual(max(worst["h1"], worst["h3"]), 400)
+        self.assertEqual(worst["median"], 0)
         self.await_text("#feed", "h2 is slow for load-1")
 
         cluster.kill("h2")

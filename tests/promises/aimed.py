@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 from client import Client
 from cluster import wait_for
 from faults import RECOVERY_SECONDS, Stuck, is_whole, seats
-from record import Guest, Writer
+from record import Guest
 
 # Whether the gateway dies, and how many seats.
 VICTIMS = {"gateway": (True, 0), "two-seats": (False, 2), "gateway-and-two-seats": (True, 2),
@@ -31,7 +31,7 @@ def client_of(faults, guest):
     """Puts the guest on record."""
     faults.writer.write("guest", asdict(guest))
     return Client(guest, [faults.nodes[each]["url"] for each in faults.cluster.gateways],
-                  Writer(faults.cluster.folder.parent / f"{guest.name}.jsonl"), faults.random)
+                  faults.cluster.folder.parent, faults.random)
 
 
 @asynccontextmanager

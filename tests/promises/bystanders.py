@@ -3,14 +3,20 @@
 import http.server
 import itertools
 import json
+import os
+import re
 import select
 import threading
 import time
 import urllib.request
 from contextlib import contextmanager
+from pathlib import Path
 from time import monotonic
 
-from cluster import wait_for
+from cluster import Cluster, wait_for
+from record import Writer
+
+STARVED_SECONDS = 0.35  # Half of the silence after which a gateway loses its guests.
 
 
 def watch(cluster, guests, writer, stop):
@@ -22,6 +28,33 @@ def watch(cluster, guests, writer, stop):
             writer.write("status", status | {"time": monotonic()})
         if batches := cluster.manage(f"/v1/guests/{name}/decisions"):
             writer.write("decisions", {"guest": name, "time": monotonic(), "batches": batches})
+
+
+def _seconds_denied(pid: int | None) -> dict[str, float]:
+    """By the kernel's count: how long each thread has waited for a CPU, and what was stolen of each CPU."""
+    try:
+        waits = {task.name: int((task / "schedstat").read_text().split()[1]) / 1e9
+                 for task in Path(f"/proc/{pid}/task").iterdir()}
+        cpus = {f"cpu{number}" for number in os.sched_getaffinity(pid)}
+    except OSError:
+        return {}
+    return waits | {name: int(ticks[7]) / os.sysconf("SC_CLK_TCK")
+                    for name, *ticks in map(str.split, Path("/proc/stat").read_text().splitlines()) if name in cpus}
+
+
+def watch_for_starvation(cluster: Cluster, writer: Writer, stop: threading.Event) -> None:
+    """Records when the machine keeps a gateway from running, which is a fault like any pause.
+
+    A gateway that sleeps, deadlocks or spins is not denied a CPU, so nothing here excuses it.
+    """
+    start, earlier = monotonic(), {}
+    while not stop.wait(0.5):
+        now = {gateway: _seconds_denied(cluster.pid(gateway)) for gateway in cluster.gateways}
+        for gateway, before in earlier.items():
+            denied = max((now[gateway].get(each, 0) - seconds for each, seconds in before.items()), default=0)
+            if denied >= STARVED_SECONDS:
+                writer.write("starved", {"gateway": gateway, "start": start, "end": monotonic(), "seconds": denied})
+        start, earlier = monotonic(), now
 
 
 def churn(cluster, random, writer, stop):
@@ -45,6 +78,8 @@ def churn(cluster, random, writer, stop):
             except OSError:
                 pass  # A fault came between.
             stop.wait(0.3)
+        elif lost := re.search(r"tercet discard (\d+) --force", deployed.stderr):
+            cluster.tercet("discard", lost[1], "--force")  # An etcd that went back has lost the last one.
         wait_for(lambda: cluster.stop(name) or stop.is_set(), 120)
 
 

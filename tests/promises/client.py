@@ -8,7 +8,7 @@ import zlib
 from time import monotonic
 from urllib.parse import urlsplit
 
-from record import Request
+from record import Progress, Request, Writer
 from wire import Message, Wire
 from wire2 import Wire2
 
@@ -20,11 +20,12 @@ MOST_HTTP2_RATE = 150  # Python's HTTP/2 is slow, and a client that is out of CP
 
 
 class Client:
-    def __init__(self, guest, urls, writer, random):
+    def __init__(self, guest, urls, folder, random):
         self.guest = guest
         self.random = random
         self._gateways = [urlsplit(url).port for url in urls]
-        self._writer = writer
+        self._writer = Writer(folder / f"{guest.name}.jsonl")
+        self._progress = Progress(folder, guest.name)
         address = urlsplit(urls[0]).hostname
         self._wires = {False: Wire(address), True: Wire2(address)}
         self._http2_share = min(HTTP2_SHARE, MOST_HTTP2_RATE / max(guest.rate, 1))
@@ -53,6 +54,7 @@ class Client:
         wire = self._wires[self.random.random() < self._http2_share]
         [exchange] = await wire.exchange(gateway, message, respond_async, patience)
         self._writer.write_fields("exchange", exchange)
+        self._progress.note(request, exchange)
         if exchange.is_reply:
             self._owner, self._heard = exchange.owner, exchange.ended
         return exchange
@@ -88,7 +90,11 @@ class Client:
     def close(self):
         for wire in self._wires.values():
             wire.close()
+        self.close_record()
+
+    def close_record(self):
         self._writer.close()
+        self._progress.close()
 
     def _message(self, request, respond_async):
         body = (request.body + " " * request.padding).encode()

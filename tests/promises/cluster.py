@@ -4,11 +4,13 @@ import http.client
 import json
 import os
 import random
+import re
 import signal
 import ssl
 import struct
 import subprocess
 import time
+from collections import Counter
 from contextlib import contextmanager
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -40,7 +42,7 @@ class Cluster:
         self.address = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
         self.gateways = ["g1", "g2", "g3"]
         self.controllers = ["c1", "c2"]
-        self.archivers = ["a1"]
+        self.archivers = ["a1", "a2", "a3"]
         self.revoked = set()
         self._calendars = folder.parent / "calendars"
         self._environment = os.environ | {
@@ -113,8 +115,12 @@ class Cluster:
         for name, value in guest.env.items():
             options += ["--env", f"{name}={value}"]
         module = self.module(guest.module + "_server" * ("--listen" in options))
-        return json.loads(self.tercet("deploy", guest.name, module, "--json", *options,
-                                      check=True).stdout)
+        deployed = self.tercet("deploy", guest.name, module, "--json", *options, check=True)
+        # Its first snapshot would be put off, and so no fault would meet one. A backup needs it now.
+        if 24 <= int(guest.env.get("STATE_MIB", 0)) < 200:
+            self.tercet("backup", guest.name, file := self.folder / f"{guest.name}.first-backup")
+            file.unlink(missing_ok=True)
+        return json.loads(deployed.stdout)
 
     def stop(self, name):
         """Whether the guest is gone, now or already."""
@@ -186,6 +192,12 @@ class Cluster:
 
     def status(self):
         return self.manage("/v1/status")
+
+    def decisions_logged(self, about: str = "") -> Counter[str]:
+        """For each guest, how many lines of the controllers' logs are about it and match this pattern."""
+        line = re.compile(rf'"message":"([\w.-]+): [^"]*?(?:{about})')
+        return Counter(name for controller in self.controllers
+                       for name in line.findall((self.folder / "logs" / f"{controller}.log").read_text()))
 
     def credentials(self, node):
         return self.folder / "credentials" / "nodes" / node

@@ -6,6 +6,10 @@ from cluster import ETCD, wait_for
 from faults import RECOVERY_SECONDS, Stuck, seats
 from sharing import await_return, lodgers
 
+# How a controller's log tells that it has begun or finished a change of a guest's seats.
+RESEATING = ("building a|calling the standby|takes the seat|takes a fourth seat|retiring its seat|"
+             "giving up the fourth|goes on without")
+
 
 def _leaders(faults):
     """The leading controller's status, and etcd's leader, once all their peers are ready."""
@@ -108,14 +112,18 @@ def old_etcd(how, faults):
         faults.kill(faults.seat(faults.guests["busy"]))
         faults.linger(3)
         with faults.claim("unlisted", newer):
+            earlier = faults.cluster.decisions_logged(RESEATING)
             _swap_etcd(faults, "etcd-newest", "etcd-old")
             faults.linger(6)
             if how == "with-repair":
                 faults.kill(faults.seat(faults.guests["large"]))
             faults.linger(2)
             members = _members(faults)
+            faults.kill(*ETCD)
+            # A status misses a fourth seat, and one that left and was given to the same host again.
+            reseated = faults.cluster.decisions_logged(RESEATING) - earlier
             _swap_etcd(faults, "etcd-old", "etcd-newest")
             shutil.rmtree(data.with_name("etcd-old"))
-            _recover(faults, [name for name in copied if members[name] != copied[name]])
+            _recover(faults, [name for name in copied if members[name] != copied[name] or reseated[name]])
             faults.heal()
         faults.linger(1)

@@ -45,13 +45,14 @@ def owner_lost(how, faults):
 
     async def play():
         async with aimed.own_probe(faults, "orphaned") as client:
-            guest, _ = aimed.once_whole(faults, client)
+            aimed.once_whole(faults, client)
+            for port in map(faults.port, faults.cluster.gateways):
+                while not (await client.send(*aimed.make(client, 1, persistent=False),
+                                             gateway=port)).is_reply:
+                    await asyncio.sleep(0.05)  # Until that gateway has heard of the guest.
+            guest = faults.freeze_seats(client.guest.name)
             port = faults.port(faults.random.choice(
                 [each for each in faults.cluster.gateways if each != guest["gateway"]]))
-            while not (await client.send(*aimed.make(client, 1, persistent=False),
-                                         gateway=port)).is_reply:
-                await asyncio.sleep(0.05)  # Until that gateway has heard of the guest.
-            faults.pause(*faults.cluster.controllers)
             with faults.claim("owner_is_lost", [guest["name"]]):
                 sending = await offer(client, port, 40)
                 getattr(faults, how)(guest["gateway"])

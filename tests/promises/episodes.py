@@ -92,10 +92,9 @@ def one_slow_host(how, faults):
 def _slow_two_hosts_of(name, how, faults):
     with faults.claim("shifted", [name]) as window:
         faults.linger(1)
-        guest = wait_for(lambda: faults.cluster.manage(f"/v1/guests/{name}"), 60)
+        guest = faults.freeze_seats(name)
         hosts = faults.random.sample(seats(guest), 2)
         more_grace = WAITS_MS[guest["rung"]] / 1000
-        faults.pause(*faults.cluster.controllers)
         window.update(slowed=monotonic(), offered=0.025 + 0.008 + more_grace)
         if how != "pause":
             window["delay_ms"] = 200 + 2000 * more_grace
@@ -125,14 +124,10 @@ def _slow_two_hosts_of(name, how, faults):
 def two_slow_hosts(how, faults):
     """If this moved nothing, the delivery time would not be the hosts' median at all.
 
-    A guest that owes 16 bits has a grace of 2 s. So the probe is new, and has a long deadline.
-    Even so, a busy machine can make it slip just before the fault, and its grace then covers that.
-    With `--release at-once` the grace never changes, so all of the delay is judged on any machine.
+    A schedule gives seats a grace of 2 s, after which they would be replaced. So the probe has none.
     """
     async def play():
-        probe = aimed.own_probe(faults, "moved", release=how) if how == "at-once" else \
-            aimed.own_probe(faults, "moved", "--deadline=76ms")
-        async with probe as client:
+        async with aimed.own_probe(faults, "moved", release="at-once") as client:
             aimed.once_whole(faults, client)
             driving = asyncio.create_task(
                 asyncio.to_thread(_slow_two_hosts_of, client.guest.name, how, faults))
@@ -147,8 +142,8 @@ def two_slow_hosts(how, faults):
 
 def slow_syncs(faults):
     """Two seats' syncs take long. A confirmation that comes sooner did not wait for two."""
+    faults.freeze_seats()
     hosts = faults.random.sample(seats(faults.victim()), 2)
-    faults.pause(*faults.cluster.controllers)
     faults.inject_directly(*hosts, disk_delay_ms=200)
     with faults.claim("waits_for_syncs", faults.seated_on(hosts, 2)) as window:
         window["sync_seconds"] = 0.2
@@ -195,7 +190,6 @@ def flipped_bit_and_failures(faults):
 
 def _strand(faults, host):
     """Kills a host for good. The offers that it made outlive it, and must decide nothing."""
-    faults.pause(*faults.cluster.controllers)
     faults.kill(host)
     with faults.claim("stops_at_once", faults.seated_on([host], 1)):
         faults.linger(0.5)
@@ -204,18 +198,20 @@ def _strand(faults, host):
 def right_after_a_kill(faults):
     """The busiest guests are the surest to get requests while the offers last."""
     for name in ("busy", "large", "clock"):
+        faults.freeze_seats()
         _strand(faults, faults.seat(faults.guests[name]))
         faults.heal()
 
 
 def stranded(faults):
     """With no controller nothing is replaced, so what two seats and one seat do can be seen."""
+    faults.freeze_seats()
     first, second, _ = faults.random.sample(seats(faults.victim()), 3)
     _strand(faults, first)
     with faults.claim("delivers_nothing", faults.seated_on([first], 1)), \
             faults.claim("serves", faults.seated_on([first, second], 0)):
-        with faults.claim("saves", faults.seated_on([first], 1)), \
-                faults.claim("serves", faults.seated_on([first], 0)):
+        with faults.claim_answers("serves", faults.seated_on([first], 0)), \
+                faults.claim_answers("saves", faults.seated_on([first], 1)):
             faults.linger(3)
         faults.pause(second)
         faults.linger(0.2)
@@ -238,14 +234,16 @@ def reply_under_way(faults):
 
 
 def two_paused_seats(faults):
+    faults.freeze_seats()
     hosts = faults.random.sample(seats(faults.victim()), 2)
-    faults.pause(*faults.cluster.controllers, *hosts)
+    faults.pause(*hosts)
     faults.linger(0.2)
     with faults.claim("saves_nothing", faults.seated_on(hosts, 2)):
         faults.linger(3)
 
 
 def no_control_plane(how, faults):
+    faults.freeze_seats()
     with faults.claim("serves"):
         getattr(faults, how)(*faults.cluster.controllers, *ETCD)
         faults.linger(5)

@@ -5,14 +5,18 @@ import shutil
 import signal
 import time
 from collections import Counter
-from contextlib import ExitStack, contextmanager, nullcontext
+from contextlib import ExitStack, closing, contextmanager, nullcontext
+from functools import partial
 from pathlib import Path
 from time import monotonic
 from urllib.parse import urlsplit
 
 from cluster import wait_for
+from record import Progress
 
 RECOVERY_SECONDS = 90
+ANSWER_SECONDS = 20
+QUIET_SECONDS = 0.5  # A status does not show that a fourth seat is being retired, which takes some 40 ms.
 HIGH_RUNG = 7  # It adds half a second.
 
 
@@ -34,6 +38,11 @@ def is_whole(guest):
         [replica["state"] for replica in guest["replicas"]] == ["voting"] * 3
 
 
+def has_known_seats(guest: dict) -> bool:
+    """Its fourth replica is not about to vote, and has not stopped."""
+    return guest["standby_state"] in ("ready", "unneeded", "no-host")
+
+
 def is_filled(status, gateway, movable):
     """It has its share, or else none of the movable guests is on a much fuller gateway."""
     held = Counter(guest["gateway"] for guest in status["guests"])
@@ -48,6 +57,14 @@ def _has_exited(pid):
             "zombie" in Path(f"/proc/{pid}/status").read_text()
     except OSError:
         return True
+
+
+def _is_stopped(pid):
+    """A thread that is in the midst of a write or a renaming ends that first."""
+    try:
+        return all("(stopped)" in (task / "status").read_text() for task in Path(f"/proc/{pid}/task").iterdir())
+    except OSError:
+        return pid is None
 
 
 class Faults:
@@ -83,6 +100,18 @@ class Faults:
         finally:
             self.writer.write("window", window | {"end": monotonic(), "load": os.getloadavg()[0]})
 
+    @contextmanager
+    def claim_answers(self, claim, guests=None):
+        """The claim "saves" or "serves". A busy machine may be slow to show it, so it lasts until that has."""
+        with self.claim(claim, guests) as window:
+            yield
+            window["due"] = monotonic()
+            kind, since = ("202", window["start"]) if claim == "saves" else ("reply", window["start"] + 1)
+            with ExitStack() as files:
+                clients = [files.enter_context(closing(Progress(self.cluster.folder.parent, name)))
+                           for name in window["guests"]]
+                wait_for(lambda: all(each.newest(kind) > since for each in clients), ANSWER_SECONDS)
+
     def short_pause(self):
         return self.claim("short_pause") if self.has_spares else nullcontext()
 
@@ -99,12 +128,9 @@ class Faults:
         return urlsplit(self.nodes[gateway]["url"]).port
 
     def seated_on(self, hosts, count):
-        """The guests that are just so many short of three seats without these hosts.
-
-        One whose standby is about to take a seat is left out, for its count is not known.
-        """
+        """The guests that are known to be just so many short of three seats without these hosts."""
         return [name for name in self.names
-                if self.guests[name]["standby_state"] not in ("awaited", "catching-up")
+                if has_known_seats(self.guests[name])
                 and max(3 - len(set(all_seats(self.guests[name])) - set(hosts)), 0) == count]
 
     def kill(self, *nodes):
@@ -131,6 +157,38 @@ class Faults:
     def resume(self, *nodes):
         self.note("resume", *nodes)
         self.cluster.signal(nodes, signal.SIGCONT)
+
+    def freeze_seats(self, name: str = "") -> dict | None:
+        """Pauses the controllers, so that no seat or gateway changes, and refreshes `guests`.
+
+        Returns the status of the named guest, which is an episode's own. A status is true only if
+        no controller has decided anything since, so this begins again if their logs show a decision.
+        """
+        def decisions():
+            logged = self.cluster.decisions_logged()
+            return [logged[each] for each in ([name] if name else self.names)]
+
+        def is_frozen():
+            nonlocal guest
+            before = decisions()
+            time.sleep(QUIET_SECONDS)
+            guest = self.cluster.manage(f"/v1/guests/{name}") if name else None
+            if not self.look() or (name and not (guest and is_whole(guest) and has_known_seats(guest))):
+                return False
+            self.pause(*self.cluster.controllers)
+            for controller in self.cluster.controllers:
+                wait_for(partial(_is_stopped, self.cluster.pid(controller)), 30, every=0.005)
+            if decisions() == before:
+                return True
+            self.resume(*self.cluster.controllers)
+            return False
+
+        guest = None
+        with self.claim("recovers") as window:
+            window["recovered"] = bool(wait_for(is_frozen, RECOVERY_SECONDS))
+        if not window["recovered"]:
+            raise Stuck(self.episode)
+        return guest
 
     def operate(self, *arguments):
         result = self.cluster.tercet(*arguments)
@@ -172,7 +230,7 @@ class Faults:
         """Copies a host's disk as a crash would leave it, for `spoil_disk` to put back."""
         shutil.rmtree(self._old_disk(), ignore_errors=True)
         self.pause(host)
-        time.sleep(0.05)
+        wait_for(partial(_is_stopped, self.cluster.pid(host)), 30, every=0.005)
         shutil.copytree(self.cluster.disk(host), self._old_disk())
         self.resume(host)
 

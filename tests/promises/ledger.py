@@ -1,4 +1,4 @@
-"""The payments guest, as docs/payments.md describes it, for the requests that the clients send."""
+"""The payments guest, as guests/payments/README.md describes it, for the requests that the clients send."""
 
 import json
 from collections import defaultdict

@@ -184,7 +184,8 @@ def back_up(faults, name, path):
     """Tries until it has one, for a fault may come between."""
     def attempt():
         with faults.claim("backs_up", [name]):
-            return faults.operate("backup", name, path)
+            is_this_release = faults.cluster.release == faults.cluster.build  # The last has no such flag.
+            return faults.operate("backup", name, path, *["--plain"] * is_this_release)
 
     faults.linger(0.3)
     await_recovery(faults, attempt)

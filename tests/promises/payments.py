@@ -34,9 +34,9 @@ def flipped_log(faults):
     """A payment of 100 is saved on two seats, and on one of them turns into 900. The gateway dies."""
     async def play():
         async with aimed.own_guest(faults, "flipped", "payments", env=LEDGER) as client:
-            guest, port = aimed.once_whole(faults, client)
+            guest = faults.freeze_seats(client.guest.name)
+            port = faults.port(guest["gateway"])
             absent, spoiled, _ = faults.random.sample(seats(guest), 3)
-            faults.pause(*faults.cluster.controllers)
             faults.kill(absent)
             faults.linger(0.5)  # Until its offers have run out, so that the payment has to wait.
             body = json.dumps({"from": 1, "to": 2, "amount": 100, "tag": client.random.getrandbits(50)})
@@ -93,9 +93,10 @@ def restore_unfinished(whose_keys, faults):
             guest, _ = aimed.once_whole(faults, client)
             path = faults.cluster.folder.parent / f"{guest['name']}.backup"
             queue = charges(client, 20)
-            await asyncio.gather(*(client.insist(each, respond_async=True) for each in queue))
-            lifetime.back_up(faults, guest["name"], path)
-            await asyncio.gather(*map(client.insist, queue + charges(client, 2)))
+            with faults.claim("computes", [guest["name"]]):
+                await asyncio.gather(*(client.insist(each, respond_async=True) for each in queue))
+                lifetime.back_up(faults, guest["name"], path)
+                await asyncio.gather(*map(client.insist, queue + charges(client, 2)))
             await client.insist(client.make(client.uuid7(), "GET", "/approved"))
             with faults.claim("restores", [guest["name"]]) as window, \
                     lifetime.copy_of(faults, client.guest, path) as copy:

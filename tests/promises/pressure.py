@@ -46,10 +46,10 @@ def _large_lodger(faults, state_mib):
 def four_seats_stranded(faults):
     """As `stranded`: two of four seats decide nothing, and one saves nothing."""
     with _large_lodger(faults, state_mib=1) as name:
-        guest = _once_settled(faults, name)
+        _once_settled(faults, name)
+        guest = faults.freeze_seats(name)
         hosts = seats(guest) + [guest["standby"]] * bool(guest["standby"])
         _, second, *first = faults.random.sample(hosts, len(hosts))
-        faults.pause(*faults.cluster.controllers)
         faults.kill(*first)
         faults.linger(0.5)
         with faults.claim("delivers_nothing", [name]):
@@ -162,7 +162,6 @@ def clients_give_up(how, faults):
         await original
 
     def drive(guest):
-        faults.pause(*faults.cluster.controllers)
         if how == "gateway":
             faults.kill(guest["gateway"])
         else:
@@ -174,9 +173,10 @@ def clients_give_up(how, faults):
     async def play():
         ledger = {"ACCOUNTS": 4_000, "BALANCE": 20_000, "STATE_MIB": 1}
         async with aimed.own_guest(faults, "deserted", "payments", env=ledger) as client:
-            guest, _ = aimed.once_whole(faults, client)
+            aimed.once_whole(faults, client)
             payments = Payments(client)
             await client.race(payments.new_request())  # So every gateway has heard of the guest.
+            guest = faults.freeze_seats(client.guest.name)
             driving = asyncio.create_task(asyncio.to_thread(drive, guest))
             asking = []
             while not driving.done() and payments.free_markers:

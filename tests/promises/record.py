@@ -5,6 +5,8 @@ monotonic clock, which all processes share.
 """
 
 import json
+import os
+import struct
 import threading
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -34,6 +36,7 @@ class Exchange:
     passed_to: int = 0  # If it was passed on, the port of the gateway that the reply names.
     http2: bool = False
     followed: bool = False  # More was written to its connection before its answer came.
+    gave_up: bool = False  # The client's patience ran out, which includes the time to connect.
 
     @property
     def owner(self):
@@ -80,7 +83,7 @@ class Request:
 
     @property
     def can_be_dated(self):
-        """What a socket merges may belong to a tick before its sending (gateway-isolation.md)."""
+        """What a socket merges may belong to a tick before its sending (architecture.md)."""
         return not any(each.followed for each in self.exchanges)
 
     @property
@@ -128,6 +131,10 @@ class Guest:
     requests: list = field(default_factory=list)
     copies: list = field(default_factory=list)  # They remember its past, so they have other rules.
 
+    @property
+    def is_of_an_episode(self):
+        return "-" in self.name
+
     def deliveries(self):
         """(seq, request, reply) for each request that was answered, in the guest's order."""
         answered = ((request, request.reply) for request in self.requests)
@@ -139,7 +146,7 @@ class Guest:
 @dataclass
 class Record:
     guests: dict
-    events: dict  # Lists, by kind: calendar, status, decisions, window, call, churn, fault, died.
+    events: dict  # Lists, by kind: calendar, status, decisions, window, call, churn, fault, died, starved.
 
     def running(self, *modules):
         return [guest for guest in self.guests.values() if guest.module in modules]
@@ -170,6 +177,31 @@ class Writer:
     def close(self):
         with self._lock:
             self._file.close()
+
+
+class Progress:
+    """When the newest of a guest's requests that got a reply was made, and the newest that got a 202.
+
+    It lets an episode wait for the clients, which are other processes. The checks do not read it.
+    """
+
+    KINDS = ("reply", "202")
+    _TIME = struct.Struct("d")
+
+    def __init__(self, folder, name):
+        self._file = os.open(folder / f"{name}.progress", os.O_RDWR | os.O_CREAT)
+
+    def newest(self, kind):
+        saved = os.pread(self._file, self._TIME.size, self._TIME.size * self.KINDS.index(kind))
+        return self._TIME.unpack(saved)[0] if saved else 0
+
+    def note(self, request, exchange):
+        kind = "reply" if exchange.is_reply else "202"
+        if exchange.confirms and not request.must_get and request.made > self.newest(kind):
+            os.pwrite(self._file, self._TIME.pack(request.made), self._TIME.size * self.KINDS.index(kind))
+
+    def close(self):
+        os.close(self._file)
 
 
 def _lines(path):

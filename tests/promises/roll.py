@@ -8,14 +8,14 @@ import bystanders
 import episodes
 import lifetime
 import sharing
-from checks import answers, calls, deliveries, diary, door, operator, tenants, windows
+from checks import answers, calls, deliveries, diary, door, operator, schedule, tenants, windows
 from cluster import HOSTS, Cluster
 from experiment import attack, lasting_guests, recording, under_load
 from faults import Faults
 
-# The last release has no leak meter, so the rules of the schedule are left out.
-CHECKS = [check for rules in (answers, calls, deliveries, diary, door, operator, tenants, windows)
-          for check in rules.CHECKS] + [operator.replicas_agree]
+# A leader of the last release still measures its deadline.
+CHECKS = [check for rules in (answers, calls, deliveries, diary, door, operator, schedule, tenants, windows)
+          for check in rules.CHECKS if check is not schedule.no_deadline_changes] + [operator.replicas_agree]
 # What the rolled disks must then survive.
 AFTERWARDS = ["blackout:intact", "every_seat_in_turn", "etcd_lost:alone", "upgrade:gateway",
               "blackout:wiped"]
@@ -23,7 +23,6 @@ AFTERWARDS = ["blackout:intact", "every_seat_in_turn", "etcd_lost:alone", "upgra
 
 def _restart(faults, *nodes):
     with faults.short_pause():
-        faults.lose_calls_of(nodes)  # A gateway of the last release hands none over.
         faults.terminate(*nodes)
         faults.heal()
 
@@ -67,10 +66,9 @@ def _roll_with_a_backup(old, new, faults):
 
 def run(old, build, folder, seed, names, rate, cluster_options):
     cluster = Cluster(build, folder / "cluster")
-    cluster.release, cluster.archivers = old, []
+    cluster.release = old
     with recording(folder) as writer, bystanders.issuer(writer) as origin, \
-            cluster.running(*cluster_options):
-        cluster.archivers = [archiver["id"] for archiver in cluster.status().get("archivers", [])]
+            cluster.running(*cluster_options, "--archivers", len(cluster.archivers)):
         guests = [replace(guest, may_repeat_calls=False) for guest in lasting_guests(rate, origin)]
         for guest in guests:
             cluster.deploy(guest, "--allow-call", origin)

@@ -58,8 +58,9 @@ class Wire:
                     len(self._idle[port]) < IDLE_CONNECTIONS:
                 self._idle[port].append((reader, writer))
                 writer = None
-        except (OSError, asyncio.IncompleteReadError):
-            pass
+        except (OSError, asyncio.IncompleteReadError) as error:
+            for exchange in exchanges:
+                exchange.gave_up = isinstance(error, TimeoutError) and not exchange.ended
         finally:
             if writer:
                 writer.transport.abort()

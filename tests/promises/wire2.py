@@ -154,8 +154,8 @@ class Wire2:
                 connection = connection or await self._dial(exchange.gateway)
                 if connection.is_open:
                     await connection.ask(message, exchange)
-        except OSError:
-            pass
+        except OSError as error:
+            exchange.gave_up = isinstance(error, TimeoutError)
         exchange.ended = exchange.ended or monotonic()
 
     def _kept(self, port):

@@ -16,7 +16,7 @@ from shops import ShopTest
 class LedgersInS3(LargeLedgerTest, ShopTest):
     def setUp(self):
         self.store = start_store(self)
-        cluster = self.start(hosts=7, s3_url=self.store.bucket)
+        cluster = self.start(hosts=7, archivers=1, s3_url=self.store.bucket)
         self.archive = cluster.folder / "archive/a1"
         self.log = cluster.folder / "logs/a1.log"
         self.command = pathlib.Path(f"/proc/{cluster.pid('a1')}/cmdline").read_bytes().split(b"\0")[:-1]
@@ -54,7 +54,7 @@ class LedgersInS3(LargeLedgerTest, ShopTest):
         wait_until("S3 has the catalog", lambda: seen.add(self.store.curl("/a1/catalog").stdout) or len(seen) > 4)
 
     def archive_a_snapshot(self):
-        self.cluster.run("restore", "books", "--from-archive", "--replace")
+        self.cluster.run("restore", "books", "--from-archive", "--replace", "--force")
         self.ask("/fill/0")  # It is answered once the archive has the continuation's snapshot.
 
     def lose_everything(self):
@@ -92,6 +92,7 @@ class LedgersInS3(LargeLedgerTest, ShopTest):
         self.await_copy()
         self.lose_everything()
         cluster.run("restore", "--site", "--force")
+        self.cluster.run("calls", "books", "--release")
         self.check_ledger(payments)
 
     def test_each_snapshot_within_the_retention_comes_back(self):
@@ -104,9 +105,10 @@ class LedgersInS3(LargeLedgerTest, ShopTest):
             moments[payments] = datetime.datetime.now(datetime.UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
         self.lose_everything()
         self.cluster.run("restore", "--site", "--force")
+        self.cluster.run("calls", "books", "--release")
         self.check_ledger(moments.popitem()[0])
         for payments, moment in moments.items():
-            self.cluster.run("restore", "books", "--until", moment, "--replace")
+            self.cluster.run("restore", "books", "--until", moment, "--replace", "--force")
             self.check_ledger(payments)
 
     def test_blocks_that_no_snapshot_needs_are_deleted(self):
@@ -149,6 +151,7 @@ class LedgersInS3(LargeLedgerTest, ShopTest):
         self.store.put(name, sound)
         self.lose_everything()
         cluster.run("restore", "books", "--from-archive", "--force")
+        cluster.run("calls", "books", "--release")
         self.check_ledger(PAYMENTS)
 
     def test_a_ledger_that_rots_before_it_is_sent_keeps_its_last_copy_and_holds_up_no_other(self):
@@ -173,4 +176,5 @@ class LedgersInS3(LargeLedgerTest, ShopTest):
         self.lose_everything()
         for name in ("books", "other"):
             cluster.run("restore", name, "--from-archive", "--force")
+            cluster.run("calls", name, "--release")
             self.check_ledger(PAYMENTS, name)

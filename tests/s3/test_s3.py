@@ -15,7 +15,7 @@ class CopyInS3(ShopTest):
     def setUp(self):
         super().setUp()
         self.store = start_store(self)
-        self.start(hosts=7, s3_url=self.store.bucket + "/site/")
+        self.start(hosts=7, archivers=1, s3_url=self.store.bucket + "/site/")
         self.archive = self.cluster.folder / "archive" / "a1"
 
     def await_copy(self):
@@ -57,6 +57,7 @@ class CopyInS3(ShopTest):
         self.assertRefused(cluster.run("restore", "--site", check=False), "--force")
         cluster.run("restore", "--site", "--force")
 
+        cluster.run("calls", "large", "--release")
         self.assertEqual(cluster.insist("large", "POST", "/sum").body, large)
         self.assertEqual(self.charge(1, uuid7()).status, 423)
         cluster.run("calls", "shop", "--release")

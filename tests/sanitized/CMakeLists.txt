@@ -41,3 +41,5 @@ foreach(test
     set_tests_properties(sanitized.${name} PROPERTIES LABELS quiet PROCESSORS 1)
   endif()
 endforeach()
+# It has twelve nodes, and its load runs longest. With one core a backlog grows until requests time out.
+set_tests_properties(sanitized.operations.a_rolling_restart_of_every_node_loses_no_request PROPERTIES PROCESSORS 2)

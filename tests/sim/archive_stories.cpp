@@ -21,16 +21,17 @@ Simulation::Setup draw_archived_setup(uint64_t seed) {
 // As a backlog on the link would. Frames can be joined, and an empty one is a ping.
 void delay_feed(Simulation& run, const std::string& gateway, const std::string& archiver,
                 Duration by) {
-  run.world.fabric.tamper = [=, &run, others = run.world.fabric.tamper, has_hello = false,
-                             held = std::multimap<Instant, Bytes>()](const std::string& from,
-                                                                     const std::string& to,
-                                                                     Bytes& frame) mutable {
-    others(from, to, frame);
-    if (from != gateway || to != archiver || !std::exchange(has_hello, true)) return;
-    const Instant now = run.world.scheduler.now();
-    held.emplace(now + by, std::exchange(frame, {}));
-    while (held.begin()->first <= now) frame += held.extract(held.begin()).mapped();
-  };
+  const Bytes hello = encode(archive::ArchiverHello{archiver, archive::FeedLink{}});
+  run.world.fabric.tamper =
+      [=, &run, others = run.world.fabric.tamper, held = std::multimap<Instant, Bytes>()](
+          const std::string& from, const std::string& to, Bytes& frame) mutable {
+        others(from, to, frame);
+        if (from != gateway || to != archiver) return;
+        if (frame == hello) return held.clear();  // The backlog went with the last link.
+        const Instant now = run.world.scheduler.now();
+        held.emplace(now + by, std::exchange(frame, {}));
+        while (held.begin()->first <= now) frame += held.extract(held.begin()).mapped();
+      };
 }
 
 class ArchiveStory {
@@ -77,6 +78,7 @@ class ArchiveStory {
   // `survivors` can reach only each other, and in time the archivers.
   void lose_site(const std::vector<Machine*>& survivors = {}) {
     run.narration.say("FAULT: the site is lost");
+    is_site_lost_ = true;
     lost_at_ = run.world.scheduler.now();
     is_restored_ = false;
     for (Machine& machine : run.fleet.machines()) {
@@ -97,8 +99,13 @@ class ArchiveStory {
   std::optional<std::string> restore_site(int tries = 120) {
     for (run.pass(1s); tries > 0 && !is_restored_; --tries) {
       with_leader([this](controller::Controller& leader) {
+        for (const Machine* archiver : archivers) {
+          if (!archiver->node)
+            leader.forget(
+                archiver->name, [](const auto&) {}, {}, true);
+        }
         leader.restore_site([this, &leader](const auto& guests) {
-          for (const auto& [name, succession, was_superseded] :
+          for (const auto& [name, succession] :
                guests.value_or(std::vector<controller::ArchivedGuest>()))
             restore(leader, {name, succession});
         });
@@ -109,7 +116,6 @@ class ArchiveStory {
   }
 
   void replace(std::optional<WallTime> until = {}) {
-    lost_at_ = std::min(lost_at_, run.world.scheduler.now());
     is_restored_ = false;
     for (const Machine* machine : run.fleet.with_role(Role::kController)) {
       if (!machine->node) continue;
@@ -157,6 +163,10 @@ class ArchiveStory {
             [=, this] { *is_calm = shoppers.review(node->gateway(), guest()); });
       return *is_calm;
     });
+    release();
+  }
+
+  void release() {
     run.await("the release", 60s, [&] {
       with_leader([](controller::Controller& leader) {
         leader.change_hold("tally1", controller::HoldChange::release(), [](const auto&) {});
@@ -171,7 +181,12 @@ class ArchiveStory {
   uint64_t finish() {
     if (!is_restored_) run.narration.violation("the guest is never restored: {}", refusal_);
     shoppers.order(5, 200ms);
-    shoppers.check(guest(), holds_replies_ ? Instant::max() : lost_at_ - 1s);
+    const bool is_short = run.census.find(guest())->spec.archive.value.hold == Hold::kPossibleLoss;
+    if (is_short && (holds_replies_ || !is_site_lost_))
+      run.narration.violation("a restore that can lack nothing waits for its tenant");
+    if (is_short) release();
+    // A guest that serves unasked must have every reply.
+    shoppers.check(guest(), is_short ? lost_at_ - 1s : Instant::max());
     return run.narration.fingerprint();
   }
 
@@ -248,6 +263,7 @@ class ArchiveStory {
 
   const bool holds_replies_;
   Instant lost_at_ = Instant::max();
+  bool is_site_lost_ = false;
   bool is_restored_ = false;
   std::string refusal_;
 };
@@ -257,6 +273,7 @@ class ArchiveStory {
 archive::Archiver::Options draw_archiver_options(Random& random) {
   archive::Archiver::Options options{.store = {.key = "the archivers' secret"}};
   if (random.percent(70)) options.store.journal_age = random.spread(100ms, 5s);
+  options.store.least_filed >>= options.store.journal_age.count() % 16;
   if (random.percent(70)) options.snapshots.longest_replay = random.spread(300ms, 5s);
   return options;
 }
@@ -523,7 +540,9 @@ uint64_t archive_rots_before_a_stop(uint64_t seed, bool tracing) {
         }
       }
     }
-    story.stop_and_continue();
+    // A large ledger with one archiver is not replaced without the operator's --force.
+    const bool can_replace = !Simulation::guests_are_cold || story.archivers.size() > 1;
+    can_replace ? story.stop_and_continue() : story.stop_and_continue(/*percent_replaced=*/0);
     if (!story.is_restored()) break;
   }
   return story.finish();

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "common/model/caller_identity.h"
+#include "sim/cold_stories.h"
 #include "sim/scenes.h"
 
 namespace tercet::sim {
@@ -67,6 +68,13 @@ void replace_callers_token(Simulation& run, const std::string& guest, const std:
   }
 }
 
+std::vector<TallyEntry> read_tally(Simulation& run, GuestId guest, KeyedPayment& history) {
+  insist_on_payment(run, guest, history, "");
+  std::vector<TallyEntry> entries(history.reply.size() / sizeof(TallyEntry));
+  std::memcpy(entries.data(), history.reply.data(), entries.size() * sizeof(TallyEntry));
+  return entries;
+}
+
 }  // namespace
 
 uint64_t tokens_and_full_keys(uint64_t seed, bool tracing) {
@@ -118,15 +126,67 @@ uint64_t tokens_and_full_keys(uint64_t seed, bool tracing) {
   if (insist_on_payment(run, guest, payments.back(), newest) != 503)
     run.narration.violation("a full guest took another key");
 
-  insist_on_payment(run, guest, history, "");
-  std::vector<TallyEntry> entries(history.reply.size() / sizeof(TallyEntry));
-  std::memcpy(entries.data(), history.reply.data(), entries.size() * sizeof(TallyEntry));
+  const std::vector<TallyEntry> entries = read_tally(run, guest, history);
   for (const KeyedPayment& payment : payments) {
     const auto times = std::ranges::count(entries, payment.order.token, &TallyEntry::token);
     if (times != (payment.was_promised || payment.status == 410 ? 1 : 0))
       run.narration.violation("payment {} got {}, and was carried out {} times",
                               payment.order.token, payment.status, times);
   }
+  run.await("every replica to vote", 120s, [&] { return run.healthy(guest); });
+  run.audit();
+  return run.narration.fingerprint();
+}
+
+uint64_t keys_on_disk(uint64_t seed, bool tracing) {
+  constexpr Duration kLifetime = 10min;
+  std::deque<KeyedPayment> payments;  // Gateways may hold them until the run has ended.
+  KeyedPayment history{{.action = kTallyHistory}}, later_history = history;
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  setup.spec.key_limit = 1 + seed % 5;
+  setup.spec.keys_in_memory = {static_cast<uint32_t>(1 + seed % 37)};
+  setup.spec.key_lifetime = kLifetime;
+  Simulation run(seed, tracing, setup);
+  Nemesis nemesis(run);
+  const GuestId guest = run.census.guests().begin()->first;
+  const auto pay = [&](size_t count, int percent_of_faults) {
+    for (const size_t end = payments.size() + count; payments.size() < end;) {
+      if (run.random.percent(percent_of_faults)) {
+        Machine& victim = run.random.percent(30) ? nemesis.some_gateway() : nemesis.some_seat();
+        const auto fault = run.random.percent(50) ? &Nemesis::kill : &Nemesis::cut_power;
+        (nemesis.*fault)(victim, run.random.spread(100ms, 3s));
+      }
+      insist_on_payment(run, guest, payments.emplace_back(KeyedPayment{{payments.size() + 1}}), "");
+      if (run.random.percent(30))
+        insist_on_payment(run, guest, payments[run.random.below(payments.size())], "");
+    }
+    run.await("every replica to vote", 120s, [&] { return run.healthy(guest); });
+  };
+  const auto repeat_all_and_expect = [&](KeyedPayment& tally, size_t first, int64_t times) {
+    for (size_t at = first; at < payments.size(); ++at)
+      insist_on_payment(run, guest, payments[at], "");
+    const std::vector<TallyEntry> entries = read_tally(run, guest, tally);
+    for (size_t at = first; at < payments.size(); ++at) {
+      const auto count = std::ranges::count(entries, at + 1, &TallyEntry::token);
+      if (count != times) run.narration.violation("payment {} ran {} times", at + 1, count);
+    }
+  };
+
+  pay(100, 4);
+  run.pass(40s);
+  Machine& rotting = *seats_of(run, guest)[0];
+  check_cold_pages(run, rotting, guest);
+  spoil_cold_pages(run, rotting, guest);
+  pay(30, 0);
+  run.pass(60s);
+  for (const Machine* seat : seats_of(run, guest)) check_cold_pages(run, *seat, guest);
+  nemesis.black_out(nemesis.some_host(), 1s);
+  repeat_all_and_expect(history, 0, 1);
+
+  run.pass(kLifetime + 10s);
+  for (size_t at = 60; at < payments.size(); ++at) insist_on_payment(run, guest, payments[at], "");
+  repeat_all_and_expect(later_history, 60, 2);
+  nemesis.heal();
   run.await("every replica to vote", 120s, [&] { return run.healthy(guest); });
   run.audit();
   return run.narration.fingerprint();

@@ -31,12 +31,6 @@ struct StoredColdPages {
   cold::SharedVersion version;
 };
 
-void check_cold_pages(Simulation& run, const Machine& host, GuestId guest) {
-  const StoredColdPages stored(host, guest);
-  if (!stored.version || !cold::read_all_pages(stored.version))
-    run.narration.violation("{} has not mended its cold pages", host.name);
-}
-
 Simulation::Setup draw_cold_setup(uint64_t seed) {
   Simulation::Setup setup = draw_setup_of_one_guest(seed);
   setup.has_cold_pages = true;
@@ -49,6 +43,14 @@ void work_and_rest(Simulation& run) {
   run.pass(200ms);
   run.await("the clients", 10s, [&] { return run.clients.idle(); });
   run.pass(20s);
+}
+
+}  // namespace
+
+void check_cold_pages(Simulation& run, const Machine& host, GuestId guest) {
+  const StoredColdPages stored(host, guest);
+  if (!stored.version || !cold::read_all_pages(stored.version))
+    run.narration.violation("{} has not mended its cold pages", host.name);
 }
 
 void spoil_cold_pages(Simulation& run, Machine& host, GuestId guest) {
@@ -66,8 +68,6 @@ void spoil_cold_pages(Simulation& run, Machine& host, GuestId guest) {
     if (run.random.percent(share)) host.disk.rot(name, page + run.random.below(kPageSize));
   }
 }
-
-}  // namespace
 
 uint64_t cold_pages_rot_in_turn(uint64_t seed, bool tracing) {
   Simulation run(seed, tracing, draw_cold_setup(seed));

@@ -33,7 +33,9 @@ class Fleet {
     size_t labels = 4;
     size_t gateways = 2;
     size_t controllers = 1;
-    uint32_t spare_memory_mib = 0;  // Of each host but the roomy ones. Zero for no limit.
+    bool has_shared_disk = false;  // So the controllers, which are beside hosts, are bystanders.
+    std::optional<Duration> deadline;  // The controllers'.
+    uint32_t spare_memory_mib = 0;     // Of each host but the roomy ones. Zero for no limit.
     std::vector<std::string> roomy_hosts{"h1", "h2", "h3"};
     FakeLoop::Pace pace;
     host::Host::Options host;
@@ -53,6 +55,8 @@ class Fleet {
   // Does nothing if it runs, and may fail on a failing disk.
   void start(Machine& machine);
   void kill(Machine& machine);
+  // For the set of the others. It has yet to be started.
+  Machine& add_archiver();
   // For the nodes that start from now on.
   void install_release() { plan_.formats = known_formats(); }
   void cut_power(Machine& machine);

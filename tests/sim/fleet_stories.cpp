@@ -92,6 +92,38 @@ uint64_t both_leaders_lost(uint64_t seed, bool tracing) {
   return run.narration.fingerprint();
 }
 
+uint64_t fourth_zone_lost(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_zoned_setup(seed, 80, 8, 120);
+  setup.fleet.zones = 4;
+  setup.fleet.controllers = 3;
+  setup.spec.asks_for_four_replicas = {true};
+  Simulation run(seed, tracing, setup);
+  run.fleet.stop_recording();
+  const auto all = [&](const auto& holds) {
+    return std::ranges::all_of(run.census.guests(), holds);
+  };
+  run.await("every guest to have four seats", 30s, [&] {
+    return all([](const auto& guest) { return guest.second.assignment.has_four_seats(); });
+  });
+  run.pass(2s);
+
+  Nemesis nemesis(run);
+  Machine& leader = *run.fleet.leader();
+  const std::string zone = leader.zone;
+  run.world.etcd.timeout = 150ms;    // The real client asks another member after so long.
+  nemesis.stop_etcd(leader, 800ms);  // One round of its election, at the longest.
+  for (Machine& machine : run.fleet.machines()) {
+    if (machine.zone == zone) nemesis.cut_power(machine, kForGood);
+  }
+  run.await("every guest to serve", 2s, [&] {
+    return all([&](const auto& guest) {
+      const std::optional<GuestReport> report = run.report_of(guest.first);
+      return report && report->state == GuestState::kServing;
+    });
+  });
+  return run.narration.fingerprint();
+}
+
 uint64_t leader_out_of_reach(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_setup_of_one_guest(seed);
   setup.fleet.controllers = 2 + seed % 2;

@@ -19,5 +19,8 @@ uint64_t zones_cut_apart(uint64_t seed, bool tracing);
 
 // One machine has the leading controller, etcd's leader, a gateway and six hosts, and loses power.
 uint64_t both_leaders_lost(uint64_t seed, bool tracing);
+// Guests have four replicas in four zones. The zone with both leaders and a quarter of the gateways
+// loses power, and every guest must serve within 2 s.
+uint64_t fourth_zone_lost(uint64_t seed, bool tracing);
 
 }  // namespace tercet::sim

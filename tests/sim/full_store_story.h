@@ -5,7 +5,8 @@
 
 namespace tercet::sim {
 
-// Every result must be booked, on every replica, whichever snapshot that was built from.
+// Every result must be booked once the quota is raised, on every replica, whichever snapshot that
+// was built from.
 uint64_t full_store_among_faults(uint64_t seed, bool tracing);
 
 }  // namespace tercet::sim

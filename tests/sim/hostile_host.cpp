@@ -148,6 +148,10 @@ uint64_t scheme(uint64_t seed, bool tracing, Duration silence, Control control =
   setup.fleet.hosts = setup.fleet.labels = seed % 4 == 0 ? 5 : 3;
   setup.fleet.gateways = 2;
   if (control == Control::kLosesItsLeader) setup.fleet.controllers = 2;
+  if (control == Control::kIsCutOff) {
+    setup.fleet.archivers = 3;
+    setup.spec.archive.value.holds_replies = true;
+  }
   Simulation run(seed, tracing, setup);
   Machine& host = run.fleet.named("h1");
   run.deploy("held", {}, {{"h1"}, {"h2"}, {"h3"}});

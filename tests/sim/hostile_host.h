@@ -19,7 +19,8 @@ uint64_t scheming_host(uint64_t seed, bool tracing);
 uint64_t scheming_host_and_a_silent_one(uint64_t seed, bool tracing);
 // And the leading controller dies with the gateway.
 uint64_t scheming_host_and_a_lost_leader(uint64_t seed, bool tracing);
-// Or the gateway is cut off from the controllers just before it dies. This is an open bug.
+// Or the gateway is cut off from the controllers just before it dies. Only the archive then knows
+// what was saved, so this guest has `--archive all`.
 uint64_t scheming_host_and_an_unheard_gateway(uint64_t seed, bool tracing);
 
 }  // namespace tercet::sim

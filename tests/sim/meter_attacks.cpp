@@ -83,9 +83,7 @@ class PriceAttack {
     const RealTime end = rig_.now() + 1h;
     while (rig_.now() < end - kLastFrame - kLongestFrame) {
       const double most_debt = rig_.now() < end - 8min ? 0 : kDebtBands.back().bits;
-      if (debt() <= kDebtWithLongGrace) {
-        send_symbol(1, 32);  // A longer stall would be charged for its late median too.
-      } else if (debt() < kDebtWithLongGrace + 1) {
+      if (debt() < kDebtWithLongHolds + 1) {
         send_symbol(kHighestRung, 32);
       } else if (debt() + 8 < most_debt && !is_about_to_descend()) {
         send_symbol(kHighestRung, most_debt - debt());
@@ -105,7 +103,7 @@ class PriceAttack {
 
  private:
   static constexpr Duration kTick = Timing{}.tick;
-  static constexpr double kDebtWithLongGrace = kDebtBands.front().bits / 2.0;
+  static constexpr double kDebtWithLongHolds = kDebtBands.front().bits / 2.0;
   static constexpr Rung kHighestRung = 9;  // Beyond it, a congestion would be charged too.
   static constexpr Duration kLongestFrame = 40s;
   static constexpr unsigned kBitsOfLastPosition = 13;
@@ -250,7 +248,8 @@ class SilentStepsAttack {
         continue;
       }
       const auto slot = static_cast<int64_t>(key_.below(kSlots));
-      const int64_t heard = (play(slot) - usual + kTick / 2) / kTick;
+      const Duration took = play(slot);
+      const int64_t heard = (took - rig_.more_wait_when_busy() - usual + kTick / 2) / kTick;
       run_.narration.say("ATTACK: slot {} is heard as {}; it owes {:.1f}", slot, heard, debt());
       if (heard != slot) break;
       ++digits;

@@ -134,8 +134,10 @@ uint64_t compare_neighbours(Calls calls, Victim victim, uint64_t seed, bool trac
   if (!std::ranges::equal(noisy.answers, quiet.answers, on_one_tick)) {
     narration.violation("one noisy host moved an answer to another tick");
   }
-  if (beside(2).histories == quiet.histories)
-    narration.violation("slowing all hosts but one did not move the median");
+  // The control. On a schedule the grace covers these pauses, so only the clients can see them.
+  const Observed slowed = beside(2);
+  if (quiet.is_scheduled ? slowed.answers == quiet.answers : slowed.histories == quiet.histories)
+    narration.violation("slowing all hosts but one moved nothing");
   return fingerprint;
 }
 

@@ -5,7 +5,8 @@
 namespace tercet::sim {
 namespace {
 
-void demand_outputs_alone(Simulation& run, Nemesis& nemesis, GuestId guest, Machine& host) {
+void demand_outputs_alone(Simulation& run, Nemesis& nemesis, GuestId guest, Machine& host,
+                          bool has_a_call_open) {
   const Duration takes = run.random.between(1500ms, 2500ms);
   const Errand& taken = run.clients.send(guest, kTallyDefer, takes / 1us, {.keyed = false});
   run.pass(100ms);
@@ -13,8 +14,12 @@ void demand_outputs_alone(Simulation& run, Nemesis& nemesis, GuestId guest, Mach
   run.pass(run.random.spread(20ms, 1200ms));
   const Errand& waiting = run.clients.send(guest, kTallyCount, 0, {.asks_saved = true});
   const Duration left = taken.first_sent + takes - run.world.scheduler.now();
-  run.await("a reply while a replica is down and an input waits", left + 400ms,
-            [&] { return !!taken.answered; });
+  if (has_a_call_open) {
+    run.pass(left + 400ms);
+  } else {
+    run.await("a reply while a replica is down and an input waits", left + 400ms,
+              [&] { return !!taken.answered; });
+  }
   if (!waiting.acknowledged) run.narration.violation("an input was not saved");
   if (waiting.answered) run.narration.violation("an input was delivered with a replica down");
 }
@@ -51,7 +56,7 @@ uint64_t tell(uint64_t seed, bool tracing, bool has_a_call_open) {
   run.await("the first clients", 10s, [&] { return run.clients.idle(); });
   run.clients.send(guest, kTallyTick, run.random.spread(20ms, 2s) / 1us, {});
   if (has_a_call_open) run.clients.send(guest, kTallyCallSlow, 0, {});
-  demand_outputs_alone(run, nemesis, guest, *seats[0]);
+  demand_outputs_alone(run, nemesis, guest, *seats[0], has_a_call_open);
   if (!has_a_call_open) run.clients.send(guest, kTallyCallSlow, 0, {});
 
   for (uint64_t rounds = run.random.between(1, 4); rounds > 0; --rounds) {

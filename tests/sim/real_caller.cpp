@@ -31,8 +31,7 @@ RealCaller::RealCaller(Fleet& fleet, Machine& machine)
               std::make_unique<Transport>(*this, machine.node->process.loop),
               std::bind_front(&RealCaller::inquire, this)) {
   const auto find = [&machine](const std::string& name) {
-    const cluster::GatewayAgent::Route route = machine.gateway()->agent().find(name);
-    return front::SiblingCalls::Callee{route.spec, route.format};
+    return front::SiblingCalls::Callee{machine.gateway()->agent().find_callee(name)};
   };
   caller_.reach_siblings_by({find, std::bind_front(&RealCaller::pass_on, this)});
 }

@@ -134,12 +134,18 @@ Bytes Shoppers::ask(GuestId guest, const TallyOrder& order) {
   return asked.reply;
 }
 
+void Shoppers::excuse_last(Duration time) {
+  for (Order& order : orders_)
+    order.is_excused |= order.confirmed > run_.world.scheduler.now() - time;
+}
+
 void Shoppers::check(GuestId guest, Instant confirmed_before) {
   run_.await("every order to be confirmed", 90s, [&] {
     return std::ranges::all_of(orders_,
                                [](const Order& order) { return order.confirmed.has_value(); });
   });
-  const std::deque<Order> orders = orders_;
+  std::deque<Order> orders = orders_;
+  std::erase_if(orders, [](const Order& order) { return order.only_of.has_value(); });
   std::multiset<uint64_t> taken;
   for (const TallyEntry& entry :
        tally_entries_in(ask(guest, {checksum(random_.bytes(8)), kTallyHistory}))) {
@@ -147,7 +153,7 @@ void Shoppers::check(GuestId guest, Instant confirmed_before) {
   }
   for (const Order& order : orders) {
     const uint64_t token = order.order.token;
-    const bool is_promised = *order.confirmed < confirmed_before;
+    const bool is_promised = *order.confirmed < confirmed_before && !order.is_excused;
     if (taken.count(token) > 1) run_.narration.violation("order {:x} was taken twice", token);
     if (!taken.contains(token) && (is_promised || order.charged_under))
       run_.narration.violation("order {:x} was {}, and is lost", token,

@@ -18,6 +18,8 @@ class Shoppers {
   // One order that makes a call. Returns how long its call took to leave.
   Duration time_a_charge();
 
+  // What was confirmed within that time may be lost, unless it was charged.
+  void excuse_last(Duration time);
   // With every fault healed, and `guest` the last continuation. It must know every order that was
   // charged, and every one that was confirmed before `confirmed_before`, with the same reply.
   void check(GuestId guest, Instant confirmed_before);
@@ -40,6 +42,7 @@ class Shoppers {
     Bytes reply;
     std::optional<Digest> charged_under;
     Instant charged_at;
+    bool is_excused = false;
     bool is_in_doubt = false;
     bool is_approved = false;
   };

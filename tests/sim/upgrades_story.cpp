@@ -98,10 +98,10 @@ uint64_t upgrades_among_faults(uint64_t seed, bool tracing) {
   return conclude(run, nemesis);
 }
 
-uint64_t new_format_among_faults(Format from, uint64_t seed, bool tracing) {
+uint64_t new_format_among_faults(uint64_t seed, bool tracing) {
   Random random(seed * 37);
   Simulation::Setup setup = draw_setup_for_upgrades(seed, random);
-  setup.fleet.formats.newest = number_of(from);
+  setup.fleet.formats.newest = number_of(kOldestFormat);
   setup.needs_data_in_memory = true;
   Simulation run(seed, tracing, setup);
   Nemesis nemesis(run);

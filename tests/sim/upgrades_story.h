@@ -10,7 +10,7 @@ namespace tercet::sim {
 // One after another, each with a fault at some moment of its way.
 uint64_t upgrades_among_faults(uint64_t seed, bool tracing);
 // The same, while every node is restarted on a release that knows a new format.
-uint64_t new_format_among_faults(Format from, uint64_t seed, bool tracing);
+uint64_t new_format_among_faults(uint64_t seed, bool tracing);
 // Settings change under a running program, which crashes and calls meanwhile. With --listen it also
 // takes results before it crashes.
 uint64_t new_settings_among_faults(uint64_t seed, bool tracing);

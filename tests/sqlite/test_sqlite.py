@@ -79,6 +79,13 @@ class Ledger(ClusterTest):
             INSERT INTO memo SELECT randomblob(100) FROM n""")
         self.sql("BEGIN; UPDATE memo SET text = hex(text); UPDATE memo SET text = lower(text); COMMIT")
 
+    def test_local_time_is_refused_if_tz_names_another_zone_than_utc(self):
+        self.start(hosts=3, gateways=1).run("deploy", "bank", MODULE, "--restart-on-crash", "--env=TZ=Asia/Tokyo")
+        self.assertEqual(self.sql("SELECT time(3600, 'unixepoch')"), "01:00:00\n")
+        self.sql("SELECT time(3600, 'unixepoch', 'localtime')", status=500)
+        self.cluster.run("upgrade", "bank", "--unset-env=TZ", "--discard-memory")
+        self.assertEqual(self.sql("SELECT time(3600, 'unixepoch', 'localtime')"), "01:00:00\n")
+
     def test_it_outlives_an_upgrade_crashes_a_full_folder_a_loss_of_power_and_a_restore(self):
         first = self.start(hosts=3, gateways=1)
         first.run("deploy", "bank", MODULE, "--restart-on-crash", "--data-mib=16")

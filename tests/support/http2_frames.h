@@ -24,6 +24,7 @@ struct Frame {
     kUnknown = 0x7f,
   };
   static constexpr uint8_t kEndStream = 1, kEndHeaders = 4, kWhole = kEndStream | kEndHeaders;
+  static constexpr uint8_t kPadded = 8;
 
   static Bytes number(uint32_t value, int size = 4) {
     Bytes out;

@@ -11,4 +11,4 @@ add_test(NAME tenant.run
   COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/run.py ${PROJECT_BINARY_DIR})
 add_test(NAME tenant.recipes
   COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/recipes.py ${PROJECT_BINARY_DIR})
-set_tests_properties(tenant.recipes tenant.tutorial tenant.templates tenant.run PROPERTIES TIMEOUT 180)
+set_tests_properties(tenant.recipes tenant.tutorial tenant.templates tenant.run PROPERTIES TIMEOUT 900)

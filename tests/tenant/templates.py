@@ -1,7 +1,8 @@
 """A project from `tercet new`, deployed by its own Makefile, keeps every acknowledged write.
 
 The project gets the files of additions/, whose paths crash it or run a script on its store. The
-template's own code answers all other requests. tests/languages runs this in the other languages.
+template's own code answers all other requests. Each booking also adds a "1" to the key
+bookings/ORDER. tests/languages runs this in the other languages.
 """
 
 import concurrent.futures
@@ -16,6 +17,7 @@ import tomllib
 import unittest
 
 from harness import BUILD, ClusterTest, Outside, fresh_key, tercet, wait_until
+from payments import BANK_SECONDS, Payers, SlowBank, verdict_on
 
 ADDITIONS = pathlib.Path(__file__).parent / "additions"
 CLIENTS = 8
@@ -64,7 +66,13 @@ class C(ClusterTest):
     LANGUAGE = "c"
     # What joins the additions to the template: a file, some of its text, and what replaces that.
     EDITS = [("main.c", "tercet_next(&event, TERCET_FOREVER)", "next_ordinary(&event)"),
-             ("main.c", "#include <stdio.h>", '#include "additions.h"')]
+             ("main.c", "#include <stdio.h>", '#include "additions.h"'),
+             ("payments.c", "    char outcome[32];", """    tercet_text count = TERCET_TEXT("");
+    char more[64];
+    tercet_get(key_of("bookings", timer.name), &count);
+    snprintf(more, sizeof more, "%s1", count.data);
+    tercet_put(key_of("bookings", timer.name), tercet_string(more));
+    char outcome[32];""")]
 
     @classmethod
     def setUpClass(cls):
@@ -143,6 +151,67 @@ class C(ClusterTest):
         self.assertTrue(max(numbers) <= count <= len(issued + unknown), (max(numbers), count))
         for _, _, key, reply in issued[::50]:
             self.assertEqual(self.post("/", key=key).body, reply.body)
+
+    def test_each_payment_is_charged_at_most_once_and_booked_once_through_every_fault(self):
+        bank = self.enterContext(SlowBank())
+        self.deploy_project(f"--data-mib=8 --allow-call {bank.origin} --env=BANK_URL={bank.origin}/")
+        with Payers(self.cluster.guest("tickets")["url"]) as payers:
+            payers.await_a_new_reply()
+            upgrade_began = time.monotonic()
+            self.cluster.run("upgrade", "tickets", "--env=RELEASE=2")
+            upgrade_ended = time.monotonic()
+            payers.await_a_new_reply()
+            waits = [each.answered - each.sent for each in payers.payments
+                     if each.reply and upgrade_began < each.answered and each.sent < upgrade_ended]
+            print(f"\nAround the upgrade, {len(waits)} replies took at most {max(waits) - BANK_SECONDS:.3f} s more than the bank.")
+
+            for _ in range(3):
+                self.assertEqual(self.post("/crash/timer").status, 200)
+                wait_until("it has started again", lambda: self.post("/armed").body == b"false")
+                self.assertIn(self.post("/crash/now").status, (500, 502))
+                payers.await_more(5)
+            self.cluster.kill(self.cluster.seats("tickets")[0])
+            self.fill_store()
+            wait_until("payments are turned away", lambda: payers.is_turned_away)
+            time.sleep(BANK_SECONDS)  # So that every open call's result meets the full store.
+            self.cluster.run("upgrade", "tickets", "--data-mib=64")
+            payers.await_a_new_reply()
+
+            killed_at = time.monotonic()
+            self.cluster.kill("g1")
+            self.cluster.up()
+            back_at = time.monotonic()
+            payers.await_more()
+        self.check_payments(payers, bank, killed_at, back_at)
+
+    def fill_store(self):
+        """Until hardly a page is free."""
+        number, size = 0, 512_000
+        while size >= 4000:
+            status, _ = self.script(f"put ballast/{(number := number + 1)} {'b' * size}")
+            size //= 1 if status == 200 else 2
+
+    def check_payments(self, payers, bank, killed_at, back_at):
+        unknown = []
+        for payment in payers.payments:
+            outcome = payers.ask(payment.order)
+            self.assertIn(payment.reply, (outcome, (202, "pending")))
+            arrivals = bank.arrivals.get(payment.order, [])
+            if outcome == (502, "unknown"):
+                # Only a call that the gateway had, or may have had, as it died.
+                unknown.append(len(arrivals))
+                self.assertLessEqual(len(arrivals), 1)
+                self.assertLess(payment.sent, back_at)
+                if payment.reply == outcome:
+                    self.assertGreater(payment.answered, killed_at)
+                else:  # It had its 202 while it waited for room.
+                    self.assertGreater(max(arrivals, default=killed_at), killed_at - 2 * BANK_SECONDS)
+            else:
+                self.assertEqual((outcome, len(arrivals)), (verdict_on(payment.order), 1))
+        counts = self.script(*[f"get bookings/{payment.order}" for payment in payers.payments])
+        self.assertEqual(counts, (200, ["1"] * len(payers.payments)))
+        self.assertTrue(unknown)
+        print(f"All {len(payers.payments)} payments were booked once, {len(unknown)} as unknown. The bank had {sum(unknown)} of those.")
 
     def test_its_upgrades_do_not_overlap_since_a_lock_would_not_hold(self):
         self.assertFalse(tomllib.loads((self.project / "tercet.toml").read_text()).get("overlap"))

@@ -20,9 +20,13 @@ SEPARATOR = "--- end of block ---"
 
 
 def free_port():
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
+    """It stays bound until this process ends, so the kernel gives it to no other test. Servers can still listen on it."""
+    holder = socket.socket()
+    holder.bind(("127.0.0.1", 0))
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    port = holder.getsockname()[1]
+    holder.detach()
+    return port
 
 
 def read_steps(page):
@@ -48,7 +52,7 @@ def run_script(script, build):
 
 
 def follow(page, build):
-    ports = {written: str(free_port()) for written in ("8080", "9090")}
+    ports = {written: str(free_port()) for written in ("7070", "8080", "9090")}
     page = re.sub("|".join(ports), lambda written: ports[written[0]], page)
     steps = read_steps(page)
     assert len(steps) == page.count("```sh") > 0

@@ -91,7 +91,7 @@ Result<> run(const fs::path& module) {
 
 int run_all(const fs::path& suite) {
   if (!fs::is_directory(suite)) {
-    fmt::print("Skipped: there is no {}. See docs/files.md.\n", suite.string());
+    fmt::print("Skipped: there is no {}. See docs/store.md.\n", suite.string());
     return kSkipped;
   }
   std::set<fs::path> modules;

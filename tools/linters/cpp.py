@@ -4,6 +4,7 @@ import dataclasses
 import functools
 import hashlib
 import json
+import math
 import pathlib
 import re
 import shlex
@@ -13,6 +14,8 @@ from .job import ROOT, Job
 
 # An empty file for each check that has passed. Delete the folder to check everything again.
 PASSED = pathlib.Path.home() / ".cache/tercet-lint"
+# The analyzer can spend over 20 minutes on a whole batch of unit tests, so large batches are cut up.
+BYTES_IN_A_BATCH = 64 << 10
 
 
 @dataclasses.dataclass
@@ -21,6 +24,10 @@ class Batch:
     sources: list[pathlib.Path]
     compiler: str
     flags: list[str]
+
+
+def size_of(sources: list[pathlib.Path]) -> int:
+    return sum(source.stat().st_size for source in sources)
 
 
 def batches(build: pathlib.Path, files: list[str]) -> list[Batch]:
@@ -32,9 +39,9 @@ def batches(build: pathlib.Path, files: list[str]) -> list[Batch]:
         included = re.findall(r'#include "(.*)"', file.read_text()) if file.parent.name == "Unity" else [file]
         sources = [path for name in included if (path := pathlib.Path(name).resolve()) in wanted]
         wanted -= set(sources)
-        if sources:
-            compiler, *flags = shlex.split(unit["command"])
-            found.append(Batch(sources, compiler, flags[:flags.index("-o")]))
+        compiler, *flags = shlex.split(unit["command"])
+        parts = min(len(sources), math.ceil(size_of(sources) / BYTES_IN_A_BATCH))
+        found += [Batch(sources[part::parts], compiler, flags[:flags.index("-o")]) for part in range(parts)]
     return found
 
 
@@ -65,8 +72,7 @@ def clang_tidy(batch: Batch, scratch: pathlib.Path, number: int) -> Job:
 
 def jobs(files: list[str], scratch: pathlib.Path, build: pathlib.Path, one_in: int) -> list[Job]:
     """The largest batches come first, so that none is left to run alone at the end."""
-    chosen = sorted(batches(build, files)[::one_in], reverse=True,
-                    key=lambda batch: sum(source.stat().st_size for source in batch.sources))
+    chosen = sorted(batches(build, files)[::one_in], reverse=True, key=lambda batch: size_of(batch.sources))
     with concurrent.futures.ThreadPoolExecutor() as pool:
         fingerprints = list(pool.map(fingerprint, chosen))
     PASSED.mkdir(parents=True, exist_ok=True)

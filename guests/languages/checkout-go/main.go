@@ -1,4 +1,4 @@
-// The checkout of docs/payments.md in Go: it asks an issuer before it approves a charge, and keeps
+// The checkout of guests/README.md in Go: it asks an issuer before it approves a charge, and keeps
 // its sum in the store.
 package main
 

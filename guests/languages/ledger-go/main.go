@@ -1,4 +1,4 @@
-// The ledger of docs/payments.md, as a Go team would write it: net/http and encoding/json.
+// The ledger of guests/payments/README.md, as a Go team would write it: net/http and encoding/json.
 package main
 
 import (

@@ -1,4 +1,4 @@
-// The ledger of docs/payments.md, in one transaction. docs/languages.md lists its keys.
+// The ledger of guests/payments/README.md, in one transaction.
 // A method that fails throws a Refusal, and has changed nothing.
 export class Refusal extends Error {
   constructor(status, code) {

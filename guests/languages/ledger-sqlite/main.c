@@ -1,4 +1,4 @@
-// The ledger of docs/payments.md, with all of its state in SQLite. So it needs no word to save.
+// The ledger of guests/payments/README.md, with all its state in SQLite, so it has nothing to save.
 #include "common/json_reader.h"
 #include "common/json_writer.h"
 #include "common/setting.h"

@@ -10,7 +10,7 @@ export const MATCHERS = ["lookup", "best fit"];
 
 /** @type {(what: string) => never} */
 export function unsupported(what) {
-  throw new RangeError(`${what} is invalid, or not supported: see docs/javascript.md`);
+  throw new RangeError(`${what} is invalid, or not supported: see docs/languages.md`);
 }
 
 const parsedTables = new Map();

@@ -94,31 +94,15 @@ NATIVE(nothing_to_save) {
   return JS_UNDEFINED;
 }
 
-// enterTask(origin)
-NATIVE(enter_task) {
-  int32_t origin;
-  if (JS_ToInt32(js, &origin, argv[0]) < 0) return JS_EXCEPTION;
-  js_origin = origin;
-  return JS_UNDEFINED;
-}
-
-NATIVE(origin) { return JS_NewInt32(js, js_origin); }
-
 // reportWork(hasWork)
 NATIVE(report_work) {
-  tercet_report_work(JS_ToBool(js, argv[0]) ? TERCET_SOME_WORK : TERCET_NO_WORK);
+  tercet_report_work(JS_ToBool(js, argv[0]));
   return JS_UNDEFINED;
 }
 
 // markWork(hasWork)
 NATIVE(mark_work) {
   tercet_mark_work(JS_ToBool(js, argv[0]));
-  return JS_UNDEFINED;
-}
-
-// markExclusive(isExclusive)
-NATIVE(mark_exclusive) {
-  tercet_mark_exclusive(JS_ToBool(js, argv[0]));
   return JS_UNDEFINED;
 }
 
@@ -140,9 +124,6 @@ void define_host_functions(JSContext* js, JSValueConst native) {
       JS_CFUNC_DEF("exit", 1, exit_with),
       JS_CFUNC_DEF("nothingToSave", 0, nothing_to_save),
       JS_CFUNC_DEF("markWork", 1, mark_work),
-      JS_CFUNC_DEF("enterTask", 1, enter_task),
-      JS_CFUNC_DEF("origin", 0, origin),
-      JS_CFUNC_DEF("markExclusive", 1, mark_exclusive),
       JS_CFUNC_DEF("reportWork", 1, report_work),
       JS_CFUNC_DEF("saved", 0, saved)};
   DEFINE_NATIVES(js, native, functions);

@@ -6,6 +6,7 @@ static JSValue throw_store_error(JSContext* js, int code) {
   const char* name = code == TERCET_STORE_TOO_LARGE     ? "TOO_LARGE"
                      : code == TERCET_STORE_FULL        ? "FULL"
                      : code == TERCET_STORE_BAD_WEBHOOK ? "BAD_WEBHOOK"
+                     : code == TERCET_STORE_BAD_CALL    ? "BAD_CALL"
                                                         : "DAMAGED";
   const JSValue error = JS_NewError(js);
   JS_SetPropertyStr(js, error, "message", JS_NewString(js, tercet_store_describe(code)));
@@ -103,6 +104,18 @@ NATIVE(delete_key) {
   tercet_delete(bytes.text);
   JS_FreeValue(js, key);
   return JS_UNDEFINED;
+}
+
+// storeCommitted(key), which has been checked: its bytes without the open transaction's writes.
+NATIVE(store_committed) {
+  BORROWED key = borrow_bytes(js, argv[0]);
+  const size_t written = tercet_writes.size;
+  tercet_writes.size = 0;
+  tercet_text value;
+  const int result = tercet_try_get(key.text, &value);
+  tercet_writes.size = written;
+  if (result == 0) return new_bytes(js, value);
+  return result == TERCET_STORE_NO_KEY ? JS_UNDEFINED : throw_store_error(js, result);
 }
 
 // Takes the next key and its value off the list. The value's `data` is null if it was left out.
@@ -233,6 +246,7 @@ void define_store_functions(JSContext* js, JSValueConst native) {
       JS_CFUNC_DEF("storeKeys", 2, store_keys),
       JS_CFUNC_DEF("storeBegin", 1, store_begin),
       JS_CFUNC_DEF("storeCommit", 0, store_commit),
+      JS_CFUNC_DEF("storeCommitted", 1, store_committed),
       JS_CFUNC_DEF("storeHasWritten", 2, store_has_written),
       JS_CFUNC_DEF("storeEnd", 0, store_end)};
   DEFINE_NATIVES(js, native, functions);

@@ -51,7 +51,7 @@ export function refuse(name, message) {
 }
 
 /** @param {string} what */
-export const unsupported = (what) => refuse("NotSupportedError", `${what} is not supported: see docs/cryptography.md`);
+export const unsupported = (what) => refuse("NotSupportedError", `${what} is not supported: see docs/partners.md#cryptography`);
 
 /** @type {(parameters: any, name: string) => any} */
 export function required(parameters, name) {

@@ -70,6 +70,9 @@ export class CustomEvent extends Event {
   }
 }
 
+// A signal that will time out holds `{ due, source, hasTimer }`. The source is the one that timeout() made.
+const limit = Symbol("limit");
+
 const captures = (options) => Boolean(typeof options === "object" ? options?.capture : options);
 
 let hasListeners;
@@ -85,6 +88,7 @@ export class EventTarget {
     const { signal, passive } = options ?? {};
     if (signal !== undefined && !signal?.addEventListener) throw new TypeError("That is not a signal");
     if (!callback || signal?.aborted || this.#find(type, callback, options)) return;
+    startTimer(this);
     const added = { type: `${type}`, callback, capture: captures(options), once: options?.once, passive, signal };
     this.#listeners.push(added);
     signal?.addEventListener("abort", (added.onAbort = () => this.#remove(added)));
@@ -128,22 +132,20 @@ export class EventTarget {
 // A source holds the set of the signals that any() has made of it, and each of those its sources.
 const followers = Symbol("followers");
 const sources = Symbol("sources");
+// An aborted signal holds `{ reason }`.
+const ending = Symbol("ending");
+const handler = Symbol("onabort");
 
 // All that follow it are aborted before any listener hears of it.
 function abort(signal, reason = new DOMException("This operation was aborted", "AbortError")) {
-  if (signal.aborted) return signal;
-  // Most timeouts come long after their call has ended.
-  if (!signal[sources] && !signal[followers] && !signal.onabort && !hasListeners(signal)) {
-    signal.aborted = true;
-    signal.reason = reason;
-    return signal;
-  }
+  if (signal[ending]) return signal;
+  signal[ending] = { reason };
+  if (!signal[sources] && !signal[followers] && !signal.onabort && !hasListeners(signal)) return signal;
   const all = [signal];
   for (const each of all) {
-    Object.assign(each, { aborted: true, reason });
     for (const source of each[sources] ?? []) source[followers].delete(each);
     for (const follower of each[followers] ?? []) {
-      if (!follower.aborted) all.push(Object.assign(follower, { aborted: true }));
+      if (!follower[ending]) all.push(Object.assign(follower, { [ending]: signal[ending] }));
     }
   }
   for (const each of all) {
@@ -153,12 +155,25 @@ function abort(signal, reason = new DOMException("This operation was aborted", "
   return signal;
 }
 
-// A signal that will time out holds `{ due, source }`. The source is the one that timeout() made.
-const limit = Symbol("limit");
+// Most timeouts belong to a call, which ends long before, and nothing looks at them again. A timer and its exception
+// would cost more than that call. So a long one gets its timer only with a listener, and otherwise expires when it is read.
+const SHORTEST_WITHOUT_TIMER_MS = 1000;
 
-const expire = (source) => abort(source, new DOMException("The operation was aborted due to timeout", "TimeoutError"));
+function expire(source) {
+  source[limit].hasTimer = true;
+  abort(source, new DOMException("The operation was aborted due to timeout", "TimeoutError"));
+}
+
+function startTimer(signal) {
+  if (signal[limit]?.hasTimer !== false || signal.aborted) return;
+  signal[limit].hasTimer = true;
+  setTimeLimit(expire, Math.ceil(signal[limit].due - native.now()), signal);
+}
 
 export const dueTimeOf = (signal) => signal?.[limit]?.due ?? Infinity;
+
+// Whether timeout() has made it, so that nothing else can abort it.
+export const isOnlyATimeout = (signal) => signal[limit]?.source === signal;
 
 // Whether its own timeout has aborted it, and not a controller.
 export function hasTimedOut(signal) {
@@ -172,9 +187,23 @@ export function timeOutIfDue(signal) {
 }
 
 export class AbortSignal extends EventTarget {
-  aborted = false;
-  reason;
-  onabort = null;
+  get aborted() {
+    if (this[limit]?.hasTimer === false) timeOutIfDue(this);
+    return this[ending] !== undefined;
+  }
+
+  get reason() {
+    return this.aborted ? this[ending].reason : undefined;
+  }
+
+  get onabort() {
+    return this[handler] ?? null;
+  }
+
+  set onabort(callback) {
+    startTimer(this);
+    this[handler] = callback;
+  }
 
   static abort(reason) {
     return abort(new AbortSignal(), reason);
@@ -182,8 +211,8 @@ export class AbortSignal extends EventTarget {
 
   static timeout(delay) {
     const signal = new AbortSignal();
-    signal[limit] = { due: native.now() + Math.max(delay | 0, 0), source: signal };
-    setTimeLimit(expire, delay, signal);
+    signal[limit] = { due: native.now() + Math.max(delay | 0, 0), source: signal, hasTimer: !(delay >= SHORTEST_WITHOUT_TIMER_MS && delay < 2 ** 31) };
+    if (signal[limit].hasTimer) setTimeLimit(expire, delay, signal);
     return signal;
   }
 
@@ -193,6 +222,7 @@ export class AbortSignal extends EventTarget {
     for (const source of signals) {
       if (source.aborted) return abort(signal, source.reason);
       if (source instanceof AbortSignal) {
+        startTimer(source);
         (source[followers] ??= new Set()).add(signal);
         signal[sources].push(source);
       } else {

@@ -1,4 +1,4 @@
-// The names that a program finds defined. docs/javascript.md lists them.
+// The names that a program finds defined. docs/languages.md lists them.
 import "./language.js";
 import "./locales.js";
 

@@ -1,5 +1,6 @@
 // A walk through the store that lets other requests in. See docs/store.md.
 import { native } from "./native.js";
+import { Snapshot } from "./snapshot.js";
 import { crashIfPromise, refuseAsync, transact } from "./store.js";
 import { setTimeout } from "./timers.js";
 
@@ -11,22 +12,51 @@ const SLICE_BYTES = 256 << 10;
 
 const justAfter = (/** @type {string | Uint8Array} */ key) => (typeof key === "string" ? `${key}\0` : Uint8Array.of(...key, 0));
 
+// It drops a transaction whose first write may rest on what has changed since the scan began.
+const VISIT_AGAIN = Symbol("visit again");
+
 /** @type {typeof import("../tercet.js").scan} */
 export async function scan(prefix, from, visit) {
   refuseAsync(visit);
-  for (;;) {
+  const past = new Snapshot();
+  let hasWritten = false;
+
+  // Returns whether there is more to do, from `from` on.
+  function visitSome(/** @type {import("../tercet.js").Transaction} */ transaction) {
     const until = native.now() + SLICE_MS;
-    const next = transact((/** @type {import("../tercet.js").Transaction} */ transaction) => {
-      let keys = 0;
-      for (const key of transaction.keys(prefix, from)) {
-        const visited = typeof key === "string" ? key : key.slice(); // The visitor may change its bytes.
-        if (crashIfPromise(visit(transaction, key)) === false) break;
-        if (++keys >= SLICE_KEYS || native.storeHasWritten(SLICE_WRITES, SLICE_BYTES) || native.now() >= until) return justAfter(visited);
+    let keys = 0;
+    if (!hasWritten) past.showTo(transaction);
+    for (const key of transaction.keys(prefix, from)) {
+      const visited = typeof key === "string" ? key : key.slice(); // The visitor may change its bytes.
+      past.wasSeen = past.hasChanged(key);
+      const wantsMore = crashIfPromise(visit(transaction, key)) !== false;
+      if (!hasWritten && native.storeHasWritten(1, 1)) {
+        [hasWritten, from] = [true, visited];
+        past.close();
+        if (past.wasSeen) throw VISIT_AGAIN;
       }
-      return undefined;
-    });
-    if (next === undefined) return;
-    from = next;
-    await new Promise((resolve) => setTimeout(resolve, 1));
+      if (!wantsMore) break;
+      if (++keys >= SLICE_KEYS || native.storeHasWritten(SLICE_WRITES, SLICE_BYTES) || native.now() >= until) {
+        from = justAfter(visited);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  try {
+    for (;;) {
+      try {
+        if (!transact(visitSome)) break;
+      } catch (error) {
+        if (error !== VISIT_AGAIN) throw error;
+      }
+      await new Promise((resolve) => setTimeout(resolve, 1));
+    }
+  } finally {
+    past.close();
+  }
+  if (past.isLost && !hasWritten) {
+    throw Object.assign(new Error("over 8 MiB of the store changed during a scan: scan less at a time"), { code: "OVERTAKEN" });
   }
 }

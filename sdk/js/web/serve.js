@@ -6,9 +6,9 @@ import { onCallResult } from "./fetch.js";
 import { linesIn, requestOf, Response, takeContent } from "./messages.js";
 import { BAD_HEADERS, internal, native, refusal, unnoted } from "./native.js";
 import { refuseAsync, runDueTimer } from "./store.js";
-import { onTimer, setTimeout } from "./timers.js";
+import { leaveIntervalsToSave, onTimer, setTimeout } from "./timers.js";
 import { URL } from "./url.js";
-import { enterTask, NEW_WORK, saving } from "./work.js";
+import { saving } from "./work.js";
 
 const ownOrigin = `http://${native.guestName}`;
 
@@ -67,7 +67,6 @@ function originOf(headers) {
 const urlOf = (origin, target) => (native.isNormalTarget(target) ? origin + target : new URL(origin + target).href);
 
 function onRequest(id, method, target, headers, body) {
-  enterTask(NEW_WORK);
   const content = body.byteLength === 0 || method === "GET" || method === "HEAD" ? null : body;
   try {
     const result = handler.fetch(requestOf({ headers, content, method, url: urlOf(originOf(headers), target) }), env, context);
@@ -80,7 +79,6 @@ function onRequest(id, method, target, headers, body) {
 
 async function onSave() {
   saving.hasBegun = true;
-  enterTask(NEW_WORK);
   try {
     await handler.save?.(env);
     native.saved();
@@ -91,7 +89,6 @@ async function onSave() {
 }
 
 function onStoredTimer() {
-  enterTask(NEW_WORK);
   try {
     runDueTimer((transaction, timer) => handler.timer(transaction, timer, env, context));
   } catch (error) {
@@ -120,7 +117,7 @@ export function serve(program) {
   refuseAsync(program.timer);
   handler = program;
   if (program.timer) native.watchTimers();
-  saving.isWished = Boolean(program.save);
-  if (!program.save) native.nothingToSave();
+  if (program.save) leaveIntervalsToSave();
+  else native.nothingToSave();
   started.resolve();
 }

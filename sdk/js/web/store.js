@@ -1,8 +1,9 @@
 // The guest's key-value store, which outlives any crash and any upgrade. See docs/store.md.
 import { reportError } from "./console.js";
-import { onTransaction } from "./exclusive.js";
-import { linesIn, Request } from "./messages.js";
+import { headersOf } from "./headers.js";
+import { callOf } from "./messages.js";
 import { copyOf, isBytes, native } from "./native.js";
+import { keepForSnapshots } from "./snapshot.js";
 
 let open = null;
 
@@ -35,6 +36,21 @@ function checked(transaction, text) {
 
 const stringOrBytes = (value) => (typeof value === "string" ? value : new Uint8Array(value));
 
+function* listWebhooks(transaction, after, isWaiting) {
+  for (let next; (next = native.nextWebhook(checked(transaction, after), isWaiting)); after = next.id) {
+    yield { ...next, body: stringOrBytes(next.body) };
+  }
+}
+
+function timerOf({ name, payload, result }) {
+  const timer = { name: stringOrBytes(name), payload: stringOrBytes(payload) };
+  if (result) timer.result = { ...result, headers: headersOf(result.headers), body: stringOrBytes(result.body) };
+  return timer;
+}
+
+// A number that is out of range becomes one that the host refuses.
+const saturated = (number) => (number >= 0 && number < 2 ** 32 ? Math.ceil(number) : 2 ** 32 - 1);
+
 // Its reads see its own writes. native/store.c gives it get, getBytes, put and delete.
 class Transaction {
   // The keys that begin with `prefix` and are not before `from`, in the order of their bytes.
@@ -43,7 +59,7 @@ class Transaction {
     return native.storeKeys(checked(this, prefix), checked(this, from));
   }
 
-  // Replaces any timer of that name. `at` is a Date, or milliseconds since 1970. See docs/timers.md.
+  // Replaces any timer of that name. `at` is a Date, or milliseconds since 1970. See docs/store.md.
   setTimer(name, at, payload = "") {
     const time = new Date(at ?? NaN).getTime();
     if (Number.isNaN(time)) throw new RangeError("A timer's time must be a Date, or milliseconds since 1970");
@@ -54,20 +70,34 @@ class Transaction {
     native.setTimer(checked(this, name), undefined, "");
   }
 
-  // Tercet posts it once the transaction has committed. `retryFor` is in milliseconds. See docs/webhooks.md.
-  sendWebhook(url, { headers, body = "", signingKey = "", retryFor = 0 } = {}) {
+  // Tercet sends it once the transaction has committed, and its result comes as a timer of that name. `timeout` is in
+  // milliseconds. See docs/partners.md.
+  call(name, url, { method = "POST", headers, body = "", payload = "", timeout = 0, resultRoom = 0 } = {}) {
+    const call = callOf(url, { method, headers });
+    native.storeCall(checked(this, name), call.method, call.url, native.withoutReservedHeaders(call.lines), checked(this, body),
+      checked(this, payload), saturated(timeout), saturated(resultRoom));
+  }
+
+  // Tercet posts it once the transaction has committed. `retryFor` is in milliseconds. See docs/partners.md.
+  sendWebhook(url, options = {}) {
+    const { headers, body = "", retryFor = 0 } = options;
+    // One that is named but missing must not leave the webhook unsigned.
+    const signingKey = "signingKey" in options ? checked(this, options.signingKey ?? "") : undefined;
+    if (signingKey === "" || signingKey?.byteLength === 0) throw new TypeError("signingKey is empty: give a key, or leave that option out");
     if (!(retryFor >= 0)) throw new RangeError("retryFor must be a number of milliseconds");
-    const request = new Request(url, { method: "POST", headers });
+    const call = callOf(url, { method: "POST", headers });
     const seconds = Math.min(Math.ceil(retryFor / 1000), 2 ** 32 - 1);
-    const lines = native.withoutReservedHeaders(linesIn(request));
-    native.sendWebhook(request.url.split("#")[0], lines, checked(this, body), checked(this, signingKey), seconds);
+    native.sendWebhook(call.url, native.withoutReservedHeaders(call.lines), checked(this, body), signingKey ?? "", seconds);
   }
 
   // Those that were given up, as { id, attempts, lastStatus, url, body }. It does not see this transaction's writes.
-  *failedWebhooks(after = "") {
-    for (let next; (next = native.failedWebhook(checked(this, after))); after = next.id) {
-      yield { ...next, body: stringOrBytes(next.body) };
-    }
+  failedWebhooks(after = "") {
+    return listWebhooks(this, after, false);
+  }
+
+  // The same for those that are still to be delivered.
+  waitingWebhooks(after = "") {
+    return listWebhooks(this, after, true);
   }
 
   resendWebhook(id) {
@@ -89,7 +119,7 @@ export function runDueTimer(handle) {
   try {
     transact((transaction) => {
       const timer = native.takeTimer();
-      return timer && handle(transaction, { name: stringOrBytes(timer.name), payload: stringOrBytes(timer.payload) });
+      return timer && handle(transaction, timerOf(timer));
     });
     timerInHand.hasCommitted = true;
   } finally {
@@ -101,10 +131,10 @@ export function runDueTimer(handle) {
 export function transact(body) {
   checkNoTransaction();
   refuseAsync(body);
-  onTransaction();
   open = new Transaction();
   try {
     native.storeBegin(open);
+    keepForSnapshots(open);
     const result = crashIfPromise(body(open));
     native.storeCommit();
     return result;

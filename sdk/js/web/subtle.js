@@ -1,4 +1,4 @@
-// crypto.subtle, on the host's cryptography. docs/cryptography.md lists what it has.
+// crypto.subtle, on the host's cryptography. docs/partners.md lists what it has.
 import {
   AES_GCM, algorithmOf, bytesOf, ECDSA, fromHost, hashOf, HMAC, MISMATCH, refuse, required, RSA_PSS, stateOf, unsupported, wholeNumber,
 } from "./crypto_algorithms.js";

@@ -1,9 +1,8 @@
 // Timers on the guest's own clock. Those with one delay fall due in the order in which they were set,
 // so they wait in a list. A binary heap has the first of each list, earliest first.
 import { reportError } from "./console.js";
-import { countReasonNotToOverlap } from "./exclusive.js";
 import { native } from "./native.js";
-import { beginWait, endWait, enterTask, JOB, saving } from "./work.js";
+import { countPending, saving } from "./work.js";
 
 const heap = [];
 const byId = new Map();
@@ -51,10 +50,8 @@ function dequeue(timer) {
 function add(callback, delay, parameters, repeats, isAwaited = true) {
   if (typeof callback !== "function") throw new TypeError("A timer needs a function");
   delay = delay >= 1 && delay <= 0x7fffffff ? delay | 0 : 1;
-  const origin = repeats && saving.isWished ? JOB : beginWait(isAwaited);
-  const timer = { id: ++lastId, due: 0, at: 0, previous: undefined, next: undefined, callback, parameters, delay, repeats, origin, isAwaited };
-  // It may be a job that a request began, and no count shows what its earlier turns did.
-  if (repeats && origin !== JOB) countReasonNotToOverlap(1);
+  const timer = { id: ++lastId, due: 0, at: 0, previous: undefined, next: undefined, callback, parameters, delay, repeats, isAwaited };
+  if (isAwaited) countPending(1);
   byId.set(timer.id, timer);
   enqueue(timer);
   native.wakeAt(heap[0].due);
@@ -62,7 +59,7 @@ function add(callback, delay, parameters, repeats, isAwaited = true) {
 }
 
 export const setTimeout = (callback, delay, ...parameters) => add(callback, delay, parameters, false);
-export const setInterval = (callback, delay, ...parameters) => add(callback, delay, parameters, true);
+export const setInterval = (callback, delay, ...parameters) => add(callback, delay, parameters, true, !saving.isWished);
 // No upgrade waits for this one.
 export const setTimeLimit = (callback, delay, ...parameters) => add(callback, delay, parameters, false, false);
 
@@ -70,9 +67,18 @@ export function clearTimeout(id) {
   const timer = byId.get(typeof id === "string" ? Number(id) : id);
   if (!timer) return;
   byId.delete(timer.id);
-  if (timer.isAwaited) endWait(timer.origin);
-  if (timer.repeats && timer.origin !== JOB) countReasonNotToOverlap(-1);
+  if (timer.isAwaited) countPending(-1);
   dequeue(timer);
+}
+
+// The top level may have set some before its `save` was known.
+export function leaveIntervalsToSave() {
+  saving.isWished = true;
+  for (const timer of byId.values()) {
+    if (!timer.repeats) continue;
+    timer.isAwaited = false;
+    countPending(-1);
+  }
 }
 
 // Runs one timer at most, so that its promises settle before the next.
@@ -80,12 +86,12 @@ export function onTimer() {
   const timer = heap[0];
   if (timer?.due <= native.now()) {
     if (timer.repeats) {
+      saving.hasRunJob ||= saving.hasBegun;
       dequeue(timer);
       enqueue(timer);
     } else {
       clearTimeout(timer.id);
     }
-    enterTask(timer.origin);
     try {
       timer.callback.apply(undefined, timer.parameters);
     } catch (error) {

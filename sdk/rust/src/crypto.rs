@@ -1,4 +1,4 @@
-//! Cryptography that the host does for a guest. See docs/cryptography.md. sdk/tercet_crypto.h
+//! Cryptography that the host does for a guest. See docs/partners.md. sdk/tercet_crypto.h
 //! describes the host's side.
 //!
 //! ```no_run

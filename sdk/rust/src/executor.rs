@@ -12,7 +12,6 @@ type Task<'a> = Pin<Box<dyn Future<Output = ()> + 'a>>;
 thread_local! {
     static WOKEN: RefCell<VecDeque<u64>> = RefCell::default();
     static DETACHED: RefCell<Vec<Task<'static>>> = RefCell::default();
-    static IS_SERVING: Cell<bool> = Cell::default();
     static AWAITED_TASKS: Cell<usize> = Cell::default();
 }
 
@@ -24,39 +23,24 @@ impl Wake for TaskId {
     }
 }
 
-/// While one of these lives, an upgrade waits.
-struct Work;
+/// While one of these lives, the program is not at rest.
+pub struct Work;
 
 impl Work {
-    fn begin() -> Self {
+    pub fn begin() -> Self {
         AWAITED_TASKS.with(|count| count.set(count.get() + 1));
-        crate::raw::mark_work(true);
+        crate::raw::report_work(true);
         Work
     }
 }
 
 impl Drop for Work {
     fn drop(&mut self) {
-        crate::raw::mark_work(AWAITED_TASKS.with(|count| count.replace(count.get() - 1)) > 1);
+        crate::raw::report_work(AWAITED_TASKS.with(|count| count.replace(count.get() - 1)) > 1);
     }
 }
 
-/// Tasks that are spawned before this are the program's own jobs, which need never end.
-pub fn begin_serving() {
-    IS_SERVING.with(|is_serving| is_serving.set(true));
-}
-
 pub fn spawn_detached(task: impl Future<Output = ()> + 'static) {
-    let work = IS_SERVING.with(Cell::get).then(Work::begin);
-    let is_of_job = work.is_none() || crate::jobs::is_running();
-    let task = async move {
-        if is_of_job {
-            crate::jobs::Job(Box::pin(task)).await;
-        } else {
-            task.await;
-        }
-        drop(work);
-    };
     DETACHED.with(|detached| detached.borrow_mut().push(Box::pin(task)));
 }
 

@@ -17,18 +17,20 @@
 #[cfg(all(feature = "allocator", target_arch = "wasm32"))]
 mod allocator;
 pub mod crypto;
+mod calls;
 mod executor;
-mod jobs;
 mod message;
 mod raw;
 mod reactor;
 mod scan;
+mod snapshot;
 mod store;
 mod timers;
 
 use std::future::Future;
 use std::time::Duration;
 
+pub use calls::{Call, Outcome};
 pub use message::{Error, Headers, Request, Response};
 pub use raw::{nothing_to_save, secret};
 pub use scan::scan;
@@ -47,7 +49,6 @@ pub use timers::{on_timer, FailedWebhook, Timer, Webhook};
 /// If a handler panics before it first awaits a call or a sleep, its request is undone and gets 500.
 pub fn serve<Answer: Future<Output = Response>>(mut handler: impl FnMut(Request) -> Answer) {
     let mut executor = executor::Executor::default();
-    executor::begin_serving();
     executor.run_until_stalled();
     raw::ask_to_stop();
     raw::ready();
@@ -71,17 +72,15 @@ pub fn serve<Answer: Future<Output = Response>>(mut handler: impl FnMut(Request)
 /// `--idempotent-origin`. After [`Error::NoResponse`] the server may or may not have acted. If it
 /// honours keys, retry with the same random key of your own on every attempt. `timeout` is a minute
 /// at most.
-pub fn fetch(request: &Request, timeout: Duration) -> impl Future<Output = Result<Response, Error>> {
+pub fn fetch(
+    request: &Request,
+    timeout: Duration,
+) -> impl Future<Output = Result<Response, Error>> {
     store::assert_no_transaction();
     let headers: Vec<_> = request.headers.iter().collect();
     let started = raw::call(&request.method, &request.target, &headers, &request.body, timeout)
         .map(reactor::Call::new);
-    let of_job = jobs::OpenCall::begin(&request.method);
-    async move {
-        let result = started?.await;
-        drop(of_job);
-        Ok(result.map_err(Error::NoResponse)?.into())
-    }
+    async move { Ok(started?.await.map_err(Error::NoResponse)?.into()) }
 }
 
 /// Unlike `std::thread::sleep`, it lets other requests be served meanwhile.
@@ -91,8 +90,17 @@ pub fn sleep(span: Duration) -> impl Future<Output = ()> {
 
 /// Runs `task` in the background while [`serve`] does.
 ///
-/// An upgrade waits for it as for a request, unless it was spawned before `serve`: then it is
-/// dropped. So spawn a job that never ends before that, and have it spawn each piece of its work.
+/// An upgrade waits for it to end, or is refused. For a task that never ends, use [`spawn_job`].
 pub fn spawn(task: impl Future<Output = ()> + 'static) {
-    executor::spawn_detached(task);
+    let work = executor::Work::begin();
+    executor::spawn_detached(async move {
+        task.await;
+        drop(work);
+    });
+}
+
+/// As [`spawn`], for a job that an upgrade or a restart may drop wherever it sleeps or waits for
+/// another task. Have it [`spawn`] each piece of work that must not be cut short.
+pub fn spawn_job(job: impl Future<Output = ()> + 'static) {
+    executor::spawn_detached(job);
 }

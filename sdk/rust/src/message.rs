@@ -22,6 +22,11 @@ impl Headers {
         self.0.iter().map(|(name, value)| (name.as_str(), value.as_str()))
     }
 
+    /// For a commit, which fails if a header is malformed.
+    pub(crate) fn stored_lines(&self) -> String {
+        raw::header_lines(&self.iter().collect::<Vec<_>>()).unwrap_or_else(|_| "malformed".into())
+    }
+
     fn copy_of(headers: &raw::Headers) -> Self {
         Headers(headers.iter().map(|(name, value)| (name.into(), value.into())).collect())
     }

@@ -1,7 +1,10 @@
 //! The guest's key-value store. sdk/tercet_store.h describes the host's side.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::fmt;
+use std::rc::Rc;
+
+use crate::snapshot::{Listed, Snapshot};
 
 thread_local! {
     static IS_OPEN: Cell<bool> = Cell::default();
@@ -17,8 +20,8 @@ pub fn transact<T, E: From<StoreError>>(
     body: impl FnOnce(&mut Transaction) -> Result<T, E>,
 ) -> Result<T, E> {
     assert_no_transaction();
-    crate::jobs::on_transaction();
-    let mut transaction = Transaction { writes: Vec::new(), write_count: 0 };
+    let mut transaction =
+        Transaction { writes: Vec::new(), write_count: 0, past: None, saw_past: Cell::new(false) };
     IS_OPEN.with(|is_open| is_open.set(true));
     let result = body(&mut transaction);
     IS_OPEN.with(|is_open| is_open.set(false));
@@ -43,11 +46,17 @@ pub(crate) fn assert_no_transaction() {
 pub struct Transaction {
     pub(crate) writes: Vec<u8>,
     pub(crate) write_count: usize,
+    /// What a scan reads until it writes.
+    pub(crate) past: Option<Rc<RefCell<Snapshot>>>,
+    /// A read has met something that has been written since.
+    pub(crate) saw_past: Cell<bool>,
 }
 
 impl Transaction {
     pub fn get(&self, key: impl AsRef<[u8]>) -> Option<Vec<u8>> {
-        self.read(host::store_get, key.as_ref(), USUAL_CAPACITY)
+        let key = key.as_ref();
+        self.past_value(key)
+            .unwrap_or_else(|| read(host::store_get, &self.writes, key, USUAL_CAPACITY))
     }
 
     pub fn put(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
@@ -79,17 +88,17 @@ impl Transaction {
         })
     }
 
+    fn scan(&self, prefix: Vec<u8>, from: &[u8]) -> impl Iterator<Item = Listed> + '_ {
+        let from = from.max(&prefix).to_vec();
+        self.as_it_was(prefix.clone(), from.clone(), self.list(prefix, from))
+    }
+
     /// The host lists several keys at a time, and leaves out large values.
-    fn scan(
-        &self,
-        prefix: Vec<u8>,
-        from: &[u8],
-    ) -> impl Iterator<Item = (Vec<u8>, Option<Vec<u8>>)> + '_ {
-        let mut from = from.max(&prefix).to_vec();
+    fn list(&self, prefix: Vec<u8>, mut from: Vec<u8>) -> impl Iterator<Item = Listed> + '_ {
         let (mut listed, mut taken) = (Vec::new(), 0);
         std::iter::from_fn(move || {
             if taken == listed.len() {
-                (listed, taken) = (self.read(host::store_scan, &from, SCAN_CAPACITY)?, 0);
+                (listed, taken) = (read(host::store_scan, &self.writes, &from, SCAN_CAPACITY)?, 0);
             }
             let mut take = |size: u32| {
                 taken += size as usize;
@@ -107,16 +116,12 @@ impl Transaction {
         })
     }
 
-    fn read(&self, find: host::Find, key: &[u8], capacity: usize) -> Option<Vec<u8>> {
-        let writes = &self.writes;
-        read_from_host(capacity, |buffer, capacity| unsafe {
-            find(writes.as_ptr(), writes.len(), key.as_ptr(), key.len(), buffer, capacity)
-        })
-    }
-
     /// A key that is too long must not spill into `kind`, which is in the top byte of its size.
     pub(crate) fn write(&mut self, kind: u32, key: &[u8], value: &[u8], marked_size: u32) {
         let key_size = kind | key.len().min(0xff_ffff) as u32;
+        if kind == 0 {
+            Snapshot::keep_in_all(key, || read(host::store_get, &[], key, USUAL_CAPACITY));
+        }
         self.write_count += 1;
         self.writes.reserve(8 + key.len() + value.len());
         for part in [&key_size.to_le_bytes(), &marked_size.to_le_bytes(), key, value] {
@@ -129,6 +134,12 @@ pub(crate) const DELETION: u32 = u32::MAX;
 const LEFT_OUT: u32 = u32::MAX;
 pub(crate) const USUAL_CAPACITY: usize = 512;
 const SCAN_CAPACITY: usize = 1024;
+
+fn read(find: host::Find, writes: &[u8], key: &[u8], capacity: usize) -> Option<Vec<u8>> {
+    read_from_host(capacity, |buffer, capacity| unsafe {
+        find(writes.as_ptr(), writes.len(), key.as_ptr(), key.len(), buffer, capacity)
+    })
+}
 
 /// `read` returns a size or an error, and has filled the buffer if that size fits.
 pub(crate) fn read_from_host(
@@ -156,6 +167,9 @@ pub enum StoreError {
     Full,
     Damaged,
     BadWebhook,
+    BadCall,
+    /// A [`scan`](crate::scan) wrote nothing, and could not be shown one state of the store.
+    Overtaken,
 }
 
 impl StoreError {
@@ -164,6 +178,7 @@ impl StoreError {
             -2 => StoreError::TooLarge,
             -3 => StoreError::Full,
             -5 => StoreError::BadWebhook,
+            -7 => StoreError::BadCall,
             _ => StoreError::Damaged,
         }
     }
@@ -177,8 +192,14 @@ impl fmt::Display for StoreError {
             }
             StoreError::Full => "the store is full: delete some keys, or raise --data-mib",
             StoreError::Damaged => "/data/tercet.store is damaged: restore a backup",
+            StoreError::BadCall => {
+                "a stored call's name, method, URL, headers, timeout or room is not allowed"
+            }
             StoreError::BadWebhook => {
                 "a webhook is too large, or its URL, headers or signing key are malformed"
+            }
+            StoreError::Overtaken => {
+                "over 8 MiB of the store changed during a scan: scan less at a time"
             }
         })
     }

@@ -1,10 +1,10 @@
 #include <stdio.h>
 
-#include "tercet.h"
-#include "tercet_store.h"
+#include "payments.h"
+#include "tercet_timers.h"
 
 // A crash or an upgrade empties the variables. What must last goes in the store.
-static void handle(const tercet_event* request) {
+static void issue(const tercet_event* request) {
   tercet_text issued;
   const long long number =
       (tercet_get(TERCET_TEXT("issued"), &issued) ? atoll(issued.data) : 0) + 1;
@@ -24,10 +24,15 @@ static void handle(const tercet_event* request) {
 }
 
 int main(void) {
+  tercet_watch_timers();
   // If a new program fails before this, its upgrade is undone.
   tercet_ready();
   tercet_event event;
   while (tercet_next(&event, TERCET_FOREVER)) {
-    if (event.kind == TERCET_REQUEST) handle(&event);
+    if (event.kind == TERCET_TIMER) book();
+    if (event.kind != TERCET_REQUEST) continue;
+    const bool is_payment = tercet_equals(event.method, "POST") &&
+                            strncmp(event.target.data, "/payments/", strlen("/payments/")) == 0;
+    is_payment ? pay(&event) : issue(&event);
   }
 }

@@ -30,6 +30,8 @@ func issue(reply http.ResponseWriter, _ *http.Request) {
 
 func main() {
 	http.HandleFunc("/", issue)
+	http.HandleFunc("POST /payments/{order...}", pay)
+	tercet.OnTimer(book)
 	// If a new program fails before this, its upgrade is undone.
 	tercet.Ready()
 	log.Fatal(tercet.Serve(nil))

@@ -10,7 +10,6 @@ namespace {
 constexpr size_t kMaxArchiverConnections = 4096;
 constexpr Duration kSilentAskerLimit = 30s;
 constexpr Duration kLastEntriesPatience = 1500ms;
-constexpr Duration kCopyOfStopPatience = 10s;
 
 template <class... Questions>
 bool asks_one_of(const ArchiverHello& hello) {
@@ -32,10 +31,11 @@ Result<ReadFile::Answer> read_piece_of_file(Disk& disk, const ReadFile& asked) {
 
 }  // namespace
 
-Archiver::Archiver(cluster::Context context, std::string id, std::unique_ptr<ArchiveStore> store,
-                   Options options)
+Archiver::Archiver(cluster::Context context, const cluster::ArchiverRecord& self,
+                   std::unique_ptr<ArchiveStore> store, Options options)
     : context_(std::move(context)),
-      id_(std::move(id)),
+      id_(self.id),
+      set_(self.set),
       options_(std::move(options)),
       store_(std::move(store)),
       modules_(context_.loop, *store_, std::bind_front(&cluster::ModuleFetcher::fetch, &fetcher_)),
@@ -47,8 +47,7 @@ Archiver::Archiver(cluster::Context context, std::string id, std::unique_ptr<Arc
                   feeds_.report_soon(succession);
                 }),
       feeds_({context_.loop, *store_, modules_, options_.snapshots, cold_, verifier_},
-             context_.network, room_, context_.log,
-             [this](const GuestSpec& spec) { site_->on_fed(spec); }),
+             context_.network, room_, context_.log),
       replays_(context_.loop, *store_, cold_, options_.replay, options_.replays_at_once) {}
 
 Result<std::unique_ptr<Archiver>> Archiver::open(cluster::Context context,
@@ -66,19 +65,27 @@ Result<std::unique_ptr<Archiver>> Archiver::open(cluster::Context context,
         "the journal is damaged, so this archiver vouches for a guest only once it has fetched it "
         "again");
   }
+  // A set never shrinks, or the last of three would vouch alone for what only the others had.
+  if (const uint32_t size = (*store)->catalog().set_size(); size > self.set_size) {
+    context.log(fmt::format("its folder is of a set of {0}, so it takes --set-size {0}", size));
+    self.set_size = size;
+  }
   std::unique_ptr<Archiver> archiver(
-      new Archiver(std::move(context), self.id, std::move(*store), std::move(options)));
+      new Archiver(std::move(context), self, std::move(*store), std::move(options)));
   auto listener = archiver->context_.network.listen(
       self.address, std::bind_front(&Archiver::accept, archiver.get()));
   TERCET_TRY(listener);
   archiver->listener_ = std::move(*listener);
   self.address = archiver->options_.advertise(archiver->listener_->address());
-  archiver->site_.emplace(archiver->context_, std::move(self), *archiver->store_,
-                          std::bind_front(&FeedServer::seal, &archiver->feeds_));
   Archiver& made = *archiver;
+  const Task list_set = [&made] { made.membership_.on_listed(made.site_->own_set()); };
+  made.site_.emplace(made.context_, std::move(self), *made.store_,
+                     std::bind_front(&FeedServer::seal, &made.feeds_), list_set);
+  list_set();
   made.refiller_.emplace(Refiller::Dependencies{
       {made.context_.loop, made.context_.network, *made.store_, made.cold_, made.scrubber_},
       *made.site_,
+      made.membership_,
       made.feeds_,
       made.options_.spare_bytes,
       made.context_.log});
@@ -110,9 +117,10 @@ void Archiver::on_message(Connections::iterator connection, const SharedBytes& m
   }
   const auto hello = decode_message<ArchiverHello>(message);
   const bool is_first = !std::exchange(connection->has_asked, true);
-  const bool stays = hello && hello->to == id_ &&
-                     (is_first || asks_one_of<AskHealth, AskRoom, ReadFile>(*hello)) &&
-                     greet(connection, *hello);
+  const bool stays =
+      hello && hello->to == id_ &&
+      (is_first || asks_one_of<AskHealth, AskRoom, AskMembership, ReadFile>(*hello)) &&
+      greet(connection, *hello);
   if (!stays) connections_.erase(connection);
 }
 
@@ -121,14 +129,16 @@ bool Archiver::greet(Connections::iterator connection, const ArchiverHello& hell
     return send_blob(connection, *asked);
   if (const auto* asked = std::get_if<ReadColdPages>(&hello.purpose))
     return give_cold_pages(*connection, *asked);
-  if (asks_one_of<AskUnlisted, ReadRuns, ReadFile, ReadStoredPages>(hello))
+  if (asks_one_of<Greeting, AskCopies, AskUnlisted, ReadRuns, ReadFile, ReadStoredPages>(hello))
     return serve_peer(*connection, hello);
   if (std::holds_alternative<FeedLink>(hello.purpose)) {
-    if (connection->link->peer_may_be(any_node(Role::kGateway)))
+    if (connection->link->peer_may_be(any_node(Role::kGateway)) && membership_.takes_part())
       feeds_.adopt(std::move(connection->link));
     return false;
   }
   if (!connection->link->peer_may_be(any_node(Role::kController)) || !ready()) return false;
+  if (asks_one_of<AskSeal, AskCaughtUp>(hello) && !membership_.takes_part()) return false;
+  if (!may_answer_of_register(hello)) return false;
 
   std::visit(
       Overloaded{
@@ -139,9 +149,19 @@ bool Archiver::greet(Connections::iterator connection, const ArchiverHello& hell
             answer(*connection, encode(find_successions(asked)));
           },
           [&](const AskToGive& asked) { answer(*connection, encode(grant(asked))); },
-          [&](const AskSeal& asked) { seal_when_fed(*connection, asked); },
+          [&](const AskMembership&) { answer(*connection, encode(membership())); },
+          [&](const AskSeal& asked) {
+            seal_when_fed(*connection, asked, [this, asked] { return encode(seal(asked)); });
+          },
+          [&](const AskStanding& asked) { answer_standing(*connection, asked); },
           [&](const AskCaughtUp& asked) { answer_when_caught_up(*connection, asked); },
           [&](const StopNotice& stop) { take_stop(*connection, stop); },
+          [&](const ClaimRegister& claim) {
+            answer(*connection, encode(register_.grant(claim, membership_.view())));
+          },
+          [&](const StoreRegister& sent) {
+            answer(*connection, encode(register_.store(sent, membership_.view())));
+          },
           [&](const AskFormerSites&) { answer(*connection, encode(site_->former_sites())); },
           [&](const AskReplay& asked) {
             keep_alive(*connection);
@@ -153,19 +173,34 @@ bool Archiver::greet(Connections::iterator connection, const ArchiverHello& hell
   return true;
 }
 
+// One that does not count still tells a leader that only looks that there is a register. A new etcd
+// learns its format from that.
+bool Archiver::may_answer_of_register(const ArchiverHello& hello) const {
+  if (const auto* sent = std::get_if<StoreRegister>(&hello.purpose))
+    return sent->site == site_->site() && membership_.counts();
+  const auto* claim = std::get_if<ClaimRegister>(&hello.purpose);
+  if (!claim) return true;
+  const bool may_be_read = membership_.takes_part() || register_.kept().promised > 0;
+  return claim->site == site_->site() && (claim->term == 0 ? may_be_read : membership_.counts());
+}
+
 bool Archiver::serve_peer(Connection& connection, const ArchiverHello& hello) {
+  if (const auto* greeting = std::get_if<Greeting>(&hello.purpose)) {
+    if (!connection.link->peer_may_be(the_node(Role::kArchiver, greeting->from.archiver)))
+      return false;
+    const std::optional<Greeting::Answer> greeted = membership_.on_greeting(*greeting);
+    if (greeted) answer(connection, encode(*greeted));
+    return greeted.has_value();
+  }
   const auto is_of_set = [this](const NodeIdentity& peer) {
     return peer.role == Role::kArchiver &&
-           std::ranges::count(site_->own_set().peers, peer.id, &ArchiverAddress::id) > 0;
+           std::ranges::count(site_->own_set().others, peer.id, &ArchiverAddress::id) > 0;
   };
   if (!connection.link->peer_may_be(is_of_set) || !ready()) return false;
   if (const auto* runs = std::get_if<ReadRuns>(&hello.purpose)) {
-    const Task send = connection.lifetime.guard([this, &connection, id = runs->succession] {
-      answer(connection, encode(refiller_->read_runs(id)));
-    });
-    const Succession* known = store_->catalog().find(runs->succession);
-    store_->is_closing() || (known && known->has_open_entries()) ? store_->when_closed(send)
-                                                                 : send();
+    refiller_->read_runs(*runs, connection.lifetime.guard([this, &connection](StoredRuns stored) {
+      answer(connection, encode(stored));
+    }));
   } else if (const auto* file = std::get_if<ReadFile>(&hello.purpose)) {
     if (!store_->keeps(file->name)) return false;
     offload(
@@ -178,10 +213,34 @@ bool Archiver::serve_peer(Connection& connection, const ArchiverHello& hello) {
     if (!store_->catalog().find(pages->succession)) return false;
     connection.cold_giver.emplace(context_.loop, *connection.link,
                                   cold_.shelf_of(pages->succession).file);
+  } else if (std::holds_alternative<AskCopies>(hello.purpose)) {
+    answer(connection, encode(AskCopies::Answer{membership_.view(), refiller_->list_copies()}));
   } else {
-    answer(connection, encode(refiller_->list_copies()));
+    answer(connection, encode(AskUnlisted::Answer{}));
   }
   return true;
+}
+
+PeerState Archiver::give_state() const {
+  PeerState state{.kept_register = register_.kept()};
+  for (const auto& [id, succession] : store_->catalog().successions())
+    state.standings.push_back(store_->catalog().standing_of(id));
+  return state;
+}
+
+void Archiver::take_states(std::vector<PeerState> states) {
+  std::map<GuestId, std::vector<Standing>> by_succession;
+  for (const PeerState& state : states) {
+    for (const Standing& each : state.standings) by_succession[each.succession].push_back(each);
+  }
+  for (const auto& [id, standings] : by_succession) {
+    for (const Standing& each : standings) feeds_.seal(id, each.generation);
+    store_->take_standings(standings);
+  }
+  std::vector<KeptRegister> registers;
+  registers.reserve(states.size());
+  for (PeerState& state : states) registers.push_back(std::move(state.kept_register));
+  register_.learn(std::move(registers), site_->own_set().size);
 }
 
 // The scrubber may not yet have come to the file that fails a replay.
@@ -299,6 +358,31 @@ AskRoom::Answer Archiver::room() const {
   return room;
 }
 
+AskMembership::Answer Archiver::membership() const {
+  AskMembership::Answer answer{room(), membership_.takes_part(), {}, membership_.unheard()};
+  for (const ArchiverAddress& peer : membership_.peers()) answer.peers.push_back(peer.id);
+  return answer;
+}
+
+// One that has only just started is given a moment to hear its peers. If it does not count by then
+// it answers all the same, for a restore that is forced.
+void Archiver::answer_standing(Connection& connection, const AskStanding& asked) {
+  const auto make_answer = [this, asked] { return encode(standing(asked)); };
+  if (membership_.counts())
+    return seal_when_fed(connection, {asked.succession, asked.seal.value_or(0)}, make_answer);
+  answer_when(
+      connection, kLastEntriesPatience, [this] { return membership_.counts(); }, make_answer);
+}
+
+AskStanding::Answer Archiver::standing(const AskStanding& asked) {
+  if (asked.seal && !seal({asked.succession, *asked.seal})) return std::nullopt;
+  const Catalog& catalog = store_->catalog();
+  const Succession* known = catalog.find(asked.succession);
+  return Witnessed<AskStanding::Copy>{
+      membership_.view(),
+      {catalog.standing_of(asked.succession), known ? summarize(*known).replayable : std::nullopt}};
+}
+
 AskRoster::Answer Archiver::roster_of(GuestId succession) const {
   const Succession* known = store_->catalog().find(succession);
   if (!known) return {};
@@ -312,7 +396,8 @@ SuccessionSummary Archiver::summarize(const Succession& succession) const {
   summary.born = succession.runs.back().spec.born;
   if (const auto range = store_->catalog().best_range(succession)) {
     summary.replayable = range->end;
-    summary.is_copy = range->run->is_copy;
+    summary.is_copy =
+        !membership_.takes_part() || !store_->catalog().standing_of(succession.id).vouches;
   }
   return summary;
 }
@@ -327,9 +412,8 @@ AskSuccessions::Answer Archiver::find_successions(const AskSuccessions& asked) c
     summary.has_the_time = range.has_value();
     if (!range) continue;
     summary.replayable = range->end;
-    const LogRun& run = *range->run;
-    summary.is_copy |= run.is_copy && *asked.until > run.ends_at() &&
-                       std::ranges::count(succession.notes.borrowed_ends, run.end()) > 0;
+    // Nobody has been asked where a copy of an earlier run should have ended.
+    summary.is_copy |= range->run->is_copy && *asked.until > range->run->ends_at();
   }
   return found;
 }
@@ -340,13 +424,14 @@ bool Archiver::may_grant(const AskSeal& asked) const {
 }
 
 // An original that still serves has given replies whose entries wait for the next batch.
-void Archiver::seal_when_fed(Connection& connection, const AskSeal& asked) {
+void Archiver::seal_when_fed(Connection& connection, const AskSeal& asked,
+                             const std::function<Bytes()>& make_answer) {
   if (!may_grant(asked) || !feeds_.follows(asked.succession))
-    return answer(connection, encode(seal(asked)));
+    return answer(connection, make_answer());
   feeds_.tell_of_seal(asked.succession);
   answer_when(
       connection, kLastEntriesPatience, [this, asked] { return !feeds_.follows(asked.succession); },
-      [this, asked] { return encode(seal(asked)); });
+      make_answer);
 }
 
 AskCaughtUp::Answer Archiver::check_caught_up(const AskCaughtUp& asked) {
@@ -370,19 +455,9 @@ void Archiver::answer_when_caught_up(Connection& connection, const AskCaughtUp& 
 }
 
 void Archiver::take_stop(Connection& connection, const StopNotice& stop) {
-  site_->on_stopped(stop);
+  store_->record(stop);
   refiller_->on_stopped(stop.succession);
-  if (!options_.copied_through) return answer(connection, encode(true));
-  keep_alive(connection);
-  store_->when_closed(connection.lifetime.guard([this, &connection, guest = stop.guest] {
-    const auto is_copied = [this, closed = context_.loop.now()] {
-      return options_.copied_through() > closed;
-    };
-    answer_when(connection, kCopyOfStopPatience, is_copied, [this, is_copied, guest] {
-      if (!is_copied()) context_.log(fmt::format("S3 still lacks the stop of guest {}", guest));
-      return encode(is_copied());
-    });
-  }));
+  answer(connection, encode(true));
 }
 
 void Archiver::answer_when(Connection& connection, Duration patience,

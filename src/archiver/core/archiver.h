@@ -1,17 +1,19 @@
 // An archiver: it follows guests' logs as a seat does, but runs no guest until one is restored.
-// docs/archive.md says what that promises, and journal/an-archive.md why it is built so.
+// docs/backups.md says what that promises, and journal/an-archive.md why it is built so.
 //
 // Invariants:
 //
 //   1. It confirms an entry only when it could replay the guest up to there from its own disk.
 //   2. Once it has granted a seal, it stores nothing more of an earlier generation.
 //   3. Nothing that a host sends is kept unless it has a hash that a gateway has logged as agreed.
-//   4. It lets a guest's hosts delete their copies only when it has just reread its own.
+//   4. It grants and confirms nothing until it has heard its peers: see set_membership.h.
+//   5. It lets a guest's hosts delete their copies only when it has just reread its own.
 
 #pragma once
 
 #include "archiver/core/feed_server.h"
 #include "archiver/core/refiller.h"
+#include "archiver/core/register_keeper.h"
 #include "archiver/core/replay_queue.h"
 #include "archiver/core/site_watcher.h"
 #include "cluster/membership/module_fetcher.h"
@@ -30,8 +32,6 @@ class Archiver {
     // See AskRoom.
     std::function<uint64_t()> spare_bytes = [] { return UINT64_MAX; };
     std::function<uint64_t()> free_bytes = [] { return UINT64_MAX; };
-    // S3 has every catalog that was written before this time. Null without S3.
-    std::function<RealTime()> copied_through;
     // Turns the address that was bound into the one at which other nodes reach it.
     std::function<Address(const Address& bound)> advertise = std::identity();
   };
@@ -43,6 +43,7 @@ class Archiver {
 
   bool ready() const { return site_->is_registered(); }
   AskHealth::Answer health() const;
+  AskMembership::Answer membership() const;
   size_t count_followed() const { return feeds_.count_followed(); }
   const FeedServer::Counters& counters() const { return feeds_.counters(); }
   ArchiveStore& store() { return *store_; }
@@ -62,8 +63,8 @@ class Archiver {
   };
   using Connections = std::list<Connection>;
 
-  Archiver(cluster::Context context, std::string id, std::unique_ptr<ArchiveStore> store,
-           Options options);
+  Archiver(cluster::Context context, const cluster::ArchiverRecord& self,
+           std::unique_ptr<ArchiveStore> store, Options options);
 
   void accept(std::unique_ptr<Link> link);
   void on_message(Connections::iterator connection, const SharedBytes& message);
@@ -72,6 +73,7 @@ class Archiver {
   bool send_blob(Connections::iterator connection, const ReadBlob& asked);
   bool give_cold_pages(Connection& connection, const ReadColdPages& asked);
   bool serve_peer(Connection& connection, const ArchiverHello& hello);
+  bool may_answer_of_register(const ArchiverHello& hello) const;
   AskToGive::Answer grant(const AskToGive& asked);
   // Null unless that peer may have it.
   const StoredBlob* find_blob_for(const Link& link, const std::string& hash) const;
@@ -82,7 +84,12 @@ class Archiver {
   void replay(Connection& connection, const AskReplay& asked, bool may_mend);
   void on_damaged_file(const std::string& file, const Error& error);
 
+  PeerState give_state() const;
+  void take_states(std::vector<PeerState> states);
+
   AskRoom::Answer room() const;
+  void answer_standing(Connection& connection, const AskStanding& asked);
+  AskStanding::Answer standing(const AskStanding& asked);
   AskRoster::Answer roster_of(GuestId succession) const;
   SuccessionSummary summarize(const Succession& succession) const;
   AskSuccessions::Answer find_successions(const AskSuccessions& asked) const;
@@ -93,11 +100,14 @@ class Archiver {
   void answer_when(Connection& connection, Duration patience, const std::function<bool()>& is_time,
                    const std::function<Bytes()>& make_answer);
   void take_stop(Connection& connection, const StopNotice& stop);
-  void seal_when_fed(Connection& connection, const AskSeal& asked);
+  // `make_answer` is to seal.
+  void seal_when_fed(Connection& connection, const AskSeal& asked,
+                     const std::function<Bytes()>& make_answer);
   AskSeal::Answer seal(const AskSeal& asked);
 
   const cluster::Context context_;
   const std::string id_;
+  const std::string set_;
   const Options options_;
   const std::unique_ptr<ArchiveStore> store_;
   cluster::ModuleFetcher fetcher_{
@@ -105,11 +115,18 @@ class Archiver {
   ModuleKeeper modules_;
   ColdArchive cold_;
   CopyVerifier verifier_;
-  TenantRoom room_{
-      context_.loop, *store_, cold_,
-      [this] { return site_->has_current_peers() ? options_.free_bytes() : UINT64_MAX; },
-      context_.log};
+  TenantRoom room_{context_.loop, *store_, cold_, [this] { return options_.free_bytes(); },
+                   context_.log};
   FeedServer feeds_;
+  RegisterKeeper register_{*store_, std::bind_front(&FeedServer::seal, &feeds_)};
+  SetMembership membership_{
+      context_.loop,
+      context_.network,
+      *store_,
+      id_,
+      set_,
+      {std::bind_front(&Archiver::give_state, this), std::bind_front(&Archiver::take_states, this),
+       [this] { feeds_.set_view(membership_.view()); }}};
   ReplayQueue replays_;
   FileScrubber scrubber_{context_.loop, *store_, options_.keeps_parity,
                          std::bind_front(&Archiver::on_damaged_file, this)};

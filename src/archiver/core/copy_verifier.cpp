@@ -86,7 +86,7 @@ const LogRun* CopyVerifier::find_run(GuestId succession, const Verification& ver
 void CopyVerifier::read_files(GuestId succession, Verification& verification) {
   // Meanwhile the catalog names files that are yet to be written.
   if (store_.is_closing()) {
-    return store_.when_closed(verification.lifetime.guard(
+    return store_.after_this_closing(verification.lifetime.guard(
         [this, succession, &verification] { read_files(succession, verification); }));
   }
   const LogRun* run = find_run(succession, verification);

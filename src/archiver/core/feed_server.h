@@ -19,16 +19,13 @@ class FeedServer {
   };
 
   FeedServer(const LogFollower::Dependencies& parts, Network& network, TenantRoom& room,
-             std::function<void(const std::string&)> warn,
-             std::function<void(const GuestSpec&)> on_fed)
-      : parts_(parts),
-        network_(network),
-        room_(room),
-        warn_(std::move(warn)),
-        on_fed_(std::move(on_fed)) {}
+             std::function<void(const std::string&)> warn)
+      : parts_(parts), network_(network), room_(room), warn_(std::move(warn)) {}
 
   // After its ArchiverHello.
   void adopt(std::unique_ptr<Link> link);
+  // Tells every gateway. If it no longer counts, it ends their links.
+  void set_view(SetView view);
   // Refuses every earlier generation from now on, and tells its gateway so.
   void seal(GuestId succession, uint64_t generation);
   // Ahead of a seal. The gateway then sends the rest of its log, and closes the feed.
@@ -75,6 +72,10 @@ class FeedServer {
 
   bool on_frame(GatewayFeeds& gateway, const SharedBytes& frame);
   bool on_message(GatewayFeeds& gateway, ForGuest<FromGateway> addressed);
+  // False if it has told the gateway that its guest has a continuation.
+  bool takes_generation(GatewayFeeds& gateway, const ForGuest<Promise>& asked);
+  void promise(GuestId succession, const Promise& promised);
+  void answer_claim(GatewayFeeds& gateway, const ForGuest<Promise>& asked);
   void open(GatewayFeeds& gateway, Epoch epoch, OpenFeed opened);
   void refuse_feed(GuestId succession);
   void close(const GatewayFeeds& gateway);
@@ -92,7 +93,7 @@ class FeedServer {
   Network& network_;
   TenantRoom& room_;
   const std::function<void(const std::string&)> warn_;
-  const std::function<void(const GuestSpec&)> on_fed_;
+  SetView view_;
   std::list<GatewayFeeds> gateways_;
   std::map<GuestId, Session> sessions_;  // These are all by succession.
   std::map<GuestId, Fetch> fetches_;

@@ -86,7 +86,9 @@ void FileScrubber::scrub(const std::string& file, Task done) {
           mends_ += scrubbed.is_mended;
           if (!sound) on_damage_(file, {sound.error().message + ". Its parity has mended it"});
         } else if (may_be_unwritten) {
-          return store_.when_closed(lifetime_.guard([this, file, done] { scrub(file, done); }));
+          if (!store_.is_closing()) return scrub(file, done);
+          return store_.after_this_closing(
+              lifetime_.guard([this, file, done] { scrub(file, done); }));
         } else {
           damaged_.insert(file);
           on_damage_(file, sound.error());

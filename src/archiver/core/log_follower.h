@@ -25,6 +25,7 @@ class LogFollower {
     const SnapshotPolicy& snapshots;
     ColdArchive& cold;
     const CopyVerifier& verifier;
+    WallTime archiver_started = loop.wall_time();
   };
 
   // `on_progress` is called when status() may have changed without a message from the gateway.
@@ -48,6 +49,7 @@ class LogFollower {
  private:
   void record_roster();
   void want_modules();
+  bool may_predate_format_5(const ReplayBase& base) const;
   Index wanted_snapshot(const LogRun& run, const std::optional<ReplayRange>& range) const;
 
   const Dependencies parts_;

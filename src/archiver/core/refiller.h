@@ -1,16 +1,15 @@
-// Keeps this archiver's copies of stopped guests as good as the best in its set.
+// Copies from an archiver's peers whatever history it lacks, or has found damaged.
 //
-// A guest that runs refills an archiver by its feed. A stopped one has no other copies than the
-// archivers', so disks that are emptied or rot in turn would lose it. In each round an archiver
-// asks the others what they have, and fetches, one guest at a time, whatever it lacks, has less of,
-// or has found damaged. terms_of_refill() says whether it may then vouch for that.
+// A feed gives an emptied archiver only the guest's present state, and a stopped guest has no feed.
+// So disks that are emptied or rot in turn would lose history, and stopped guests. In each round an
+// archiver asks its peers what they have, and fetches what fills its gaps, one guest at a time. It
+// need not ask whether a copy is whole: one that reaches the head is, whoever gave it.
 
 #pragma once
 
 #include "archiver/core/feed_server.h"
 #include "archiver/core/site_watcher.h"
 #include "archiver/core/succession_fetch.h"
-#include "cluster/archive/archiver_poll.h"
 
 namespace tercet::archive {
 
@@ -18,6 +17,7 @@ class Refiller {
  public:
   struct Dependencies : SuccessionFetch::Dependencies {
     const SiteWatcher& site;
+    SetMembership& membership;
     const FeedServer& feeds;
     std::function<uint64_t()> spare_bytes;
     std::function<void(const std::string&)> log;
@@ -26,7 +26,7 @@ class Refiller {
   explicit Refiller(Dependencies parts);
 
   // False once a round has heard the whole set, and has left nothing that a sound copy could give.
-  bool is_refilling() const { return is_refilling_ && !parts_.site.own_set().peers.empty(); }
+  bool is_refilling() const { return is_refilling_ && !parts_.membership.peers().empty(); }
   // Its folder may be empty or old. Later on, one peer that is down makes it "refilling" too.
   bool awaits_first_refill() const { return is_refilling() && !was_refilled_; }
   // Calls `task` at the end of a round that begins now, or after the present one.
@@ -35,38 +35,43 @@ class Refiller {
   void on_stopped(GuestId succession);
   bool is_damaged(GuestId succession) const;
 
-  // What the others are told. Runs are given only once they are in closed files.
-  AskUnlisted::Answer list_copies() const;
-  StoredRuns read_runs(GuestId id) const;
+  // What its peers are told.
+  std::vector<CopyOffer> list_copies() const;
+  // Calls `done`, perhaps later, once all that is wanted is in closed files.
+  void read_runs(const ReadRuns& asked, std::function<void(StoredRuns)> done);
 
  private:
-  struct Job {
-    std::vector<PeerCopy> copies;  // The best first.
-    size_t tried = 0;
+  struct PeerOffer {
+    ArchiverAddress peer;
+    CopyOffer offer;
   };
 
-  std::optional<CopySummary> summarize(GuestId id) const;
-  bool is_in_use(GuestId succession) const;
+  bool is_sound(const LogRun& run) const;
+  // Those that it can replay from sound files, in order.
+  std::vector<ReplayRange> sound_ranges(GuestId id) const;
+  bool may_get_feed(const CopyOffer& offer) const;
+  std::optional<HistorySpan> wanted_from(const CopyOffer& offer) const;
+  bool wants_module_from(const CopyOffer& offer) const;
+
   void begin_round();
-  void plan(const ArchiverPoll::Answers<AskUnlisted>& answers);
-  void learn_of_missed_stops();
+  void plan(const ArchiverPoll::Answers<AskCopies>& answers);
   void work();
-  // False if that copy has nothing to give.
-  bool begin_fetch(const Job& job, const PeerCopy& source);
-  Result<> adopt(const Job& job, const PeerCopy& source, StoredRuns stored);
+  // False if that offer has nothing to give.
+  bool begin_fetch(const ArchiverAddress& peer, const CopyOffer& offer);
+  Result<> adopt(const ArchiverAddress& peer, const CopyOffer& offer, StoredRuns stored);
   void end_round();
 
   const Dependencies parts_;
   const std::unique_ptr<Timer> next_round_;
+  Duration pause_ = 100ms;  // The first rounds follow closely, since a roll waits for them.
   bool is_refilling_ = true;
   bool was_refilled_ = false;
-  bool has_missed_a_guest_ = false;  // Since the present round began.
   std::vector<Task> awaiting_next_round_;
 
   // Of the present round, which lasts as long as `poll_`.
   std::unique_ptr<ArchiverPoll> poll_;
-  OwnSet set_;
-  std::map<GuestId, Job> jobs_;
+  std::map<GuestId, std::vector<PeerOffer>> jobs_;  // With the furthest offer first.
+  size_t tried_ = 0;                                // Of the first job's offers.
   std::unique_ptr<SuccessionFetch> fetch_;
   bool is_incomplete_ = false;
   std::vector<Task> awaiting_this_round_;

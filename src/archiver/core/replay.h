@@ -1,6 +1,7 @@
 // Runs a guest from an archived snapshot through its archived log, and exports the state that it
 // then has. That runs a tenant's code, so a real archiver does it in a confined child process, and
-// all that goes in and out is bytes.
+// all that goes in and out is bytes. The child may be release 0.3.0, so for a history from before
+// format 5 those bytes must stay as that release has them.
 
 #pragma once
 
@@ -30,6 +31,9 @@ struct ReplayFiles {
 // Blocks. Gives the order and then the files' contents.
 Result<Bytes> read_replay_input(Disk& disk, const Secret& key, const ReplayOrder& order,
                                 const ReplayFiles& files);
+
+// Whether the replay of that input starts from a state that only release 0.3.0 can run.
+bool needs_last_release(ByteView input);
 
 struct ReplayedGuest {
   Revision revision;

@@ -116,7 +116,7 @@ void ReplayQueue::start_next() {
     // A replay reads only closed files.
     if (!range || !range->base->why_pages_are_lost.empty()) {
       loop_.defer(task);
-    } else if (range->run->open_entries.empty() && !store_.is_closing()) {
+    } else if (!range->run->has_open_entries() && !store_.is_closing()) {
       task();
     } else {
       store_.when_closed(task);

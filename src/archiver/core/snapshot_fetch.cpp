@@ -17,12 +17,16 @@ constexpr Duration kSupplierPatiencePerByte = 1us;
 class SnapshotFetch::Import {
  public:
   Import(const ArchiveStore& store, const GuestSpec& spec, std::string file)
-      : disk_(store.disk()), key_(store.key()), spec_(spec), file_(std::move(file)) {}
+      : disk_(store.disk()),
+        key_(store.key()),
+        cipher_(store.cipher()),
+        spec_(spec),
+        file_(std::move(file)) {}
 
   // True after the last part, which is empty.
   Result<bool> add(const std::vector<SharedBytes>& parts, const Digest& hash) {
     if (!writer_) {
-      auto writer = SealedFileWriter::create(disk_, key_, file_);
+      auto writer = SealedFileWriter::create(disk_, key_, file_, cipher_);
       TERCET_TRY(writer);
       writer_ = std::move(*writer);
       restorer_.emplace(spec_);
@@ -58,6 +62,7 @@ class SnapshotFetch::Import {
 
   Disk& disk_;
   const Secret key_;
+  const Cipher cipher_;
   const GuestSpec spec_;
   const std::string file_;
   host::PartJoiner joiner_;

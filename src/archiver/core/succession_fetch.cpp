@@ -9,9 +9,9 @@ namespace {
 
 constexpr Duration kSilentPeerLimit = 10s;
 
-std::string unfinished_name(const std::string& file) {
-  return file + std::string(kUnfinishedSuffix);
-}
+// Not kUnfinishedSuffix. A folder that has gone back may have the start of this very file under
+// that name, and its journal refers to it.
+std::string unfinished_name(const std::string& file) { return file + ".fetching"; }
 
 // Blocks.
 Result<> store_piece(Disk& disk, const Secret& key, const std::string& name, uint64_t offset,
@@ -28,24 +28,22 @@ Result<> store_piece(Disk& disk, const Secret& key, const std::string& name, uin
 
 }  // namespace
 
-SuccessionFetch::SuccessionFetch(const Dependencies& parts, PeerCopy source, bool wants_runs,
-                                 Done done)
+SuccessionFetch::SuccessionFetch(const Dependencies& parts, ArchiverAddress peer,
+                                 const ReadRuns& asked, Done done)
     : parts_(parts),
-      source_(std::move(source)),
-      wants_runs_(wants_runs),
+      peer_(std::move(peer)),
+      succession_(asked.succession),
       done_(std::move(done)),
-      link_(
-          parts.network.connect(source_.peer.address, the_node(Role::kArchiver, source_.peer.id))),
+      link_(parts.network.connect(peer_.address, the_node(Role::kArchiver, peer_.id))),
       patience_(parts.loop.make_timer([this] { finish(fail("it does not answer")); })) {
   link_->start({[this](const SharedBytes& answer) {
                   patience_->cancel();
                   if (on_answer_) std::exchange(on_answer_, nullptr)(answer);
                 },
                 [this] { finish(fail("it has closed the link")); }});
-  ask({.purpose = ReadRuns{source_.copy.succession}}, [this](const SharedBytes& answer) {
+  ask({.purpose = asked}, [this](const SharedBytes& answer) {
     std::optional<StoredRuns> stored = decode<StoredRuns>(answer);
-    if (!stored || stored->runs.empty() || stored->replayable != source_.copy.replayable)
-      return finish(fail("its copy has changed"));
+    if (!stored) return finish(fail("its answer is malformed"));
     stored_ = std::move(*stored);
     fetch_module(0);
   });
@@ -54,7 +52,7 @@ SuccessionFetch::SuccessionFetch(const Dependencies& parts, PeerCopy source, boo
 SuccessionFetch::~SuccessionFetch() { parts_.store.discard(written_); }
 
 void SuccessionFetch::ask(ArchiverHello hello, std::function<void(const SharedBytes&)> on_answer) {
-  hello.to = source_.peer.id;
+  hello.to = peer_.id;
   on_answer_ = std::move(on_answer);
   patience_->set(parts_.loop.now() + kSilentPeerLimit);
   link_->send(encode(hello));
@@ -74,7 +72,6 @@ void SuccessionFetch::fetch_module(size_t next) {
 }
 
 void SuccessionFetch::begin_runs() {
-  if (!wants_runs_) return finish({});
   run_files_ = files_of_runs(stored_.runs);
   for (const std::string& file : run_files_) {
     if (parts_.store.is_deleting(file)) return finish(fail("{} is being deleted here", file));
@@ -130,7 +127,6 @@ void SuccessionFetch::fetch_pages() {
   }
   if (versions_.size() == paged_bases_.size()) return finish({});
   pin_ = parts_.store.pin_files();
-  const GuestId succession = source_.copy.succession;
   const cold::PageHash root = paged_bases_[versions_.size()]->cold.ref.hash;
   const auto on_fetched = [this, root](const Result<cold::SharedVersion>& fetched) {
     if (!fetched) return finish(tl::unexpected(fetched.error()));
@@ -143,12 +139,11 @@ void SuccessionFetch::fetch_pages() {
         },
         lifetime_.guard([this](const Result<>& sound) { sound ? fetch_pages() : finish(sound); }));
   };
-  const ArchiverAddress& peer = source_.peer;
   pages_ = std::make_unique<host::TreeFetch>(
-      parts_.loop, parts_.network.connect(peer.address, the_node(Role::kArchiver, peer.id)),
-      encode(ArchiverHello{peer.id, ReadStoredPages{succession}}),
+      parts_.loop, parts_.network.connect(peer_.address, the_node(Role::kArchiver, peer_.id)),
+      encode(ArchiverHello{peer_.id, ReadStoredPages{succession_}}),
       host::TreeFetch::Order{
-          versions_.empty() ? parts_.cold.shelf_of(succession).base_for_fetch() : versions_.back(),
+          versions_.empty() ? parts_.cold.shelf_of(succession_).base_for_fetch() : versions_.back(),
           {{cold::kRootPosition, root}}},
       on_fetched);
 }
@@ -158,7 +153,7 @@ void SuccessionFetch::finish(const Result<>& outcome) {
   patience_->cancel();
   lifetime_.renew();
   for (size_t each = 0; outcome && each < versions_.size(); ++each)
-    paged_bases_[each]->cold = parts_.cold.keep(source_.copy.succession, versions_[each]);
+    paged_bases_[each]->cold = parts_.cold.keep(succession_, versions_[each]);
   std::exchange(done_, nullptr)(outcome.map([this] { return std::move(stored_); }));
 }
 

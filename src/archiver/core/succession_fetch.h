@@ -6,17 +6,15 @@
 
 #include "archiver/core/cold_archive.h"
 #include "archiver/core/file_scrubber.h"
-#include "archiver/core/refill_terms.h"
 
 namespace tercet::archive {
 
 // The answer to ReadRuns.
 struct StoredRuns {
-  ReplayPoint replayable;
   std::vector<LogRun> runs;
   SuccessionNotes notes;
   std::vector<StoredBlob> modules;
-  TERCET_FIELDS(replayable, runs, notes, modules)
+  TERCET_FIELDS(runs, notes, modules)
 };
 
 // Destroying it deletes the files that the catalog has not come to name.
@@ -33,7 +31,8 @@ class SuccessionFetch {
   // failure. The runs must be recorded at once, or not at all.
   using Done = std::function<void(Result<StoredRuns>)>;
 
-  SuccessionFetch(const Dependencies& parts, PeerCopy source, bool wants_runs, Done done);
+  SuccessionFetch(const Dependencies& parts, ArchiverAddress peer, const ReadRuns& asked,
+                  Done done);
   ~SuccessionFetch();
 
  private:
@@ -48,8 +47,8 @@ class SuccessionFetch {
   void finish(const Result<>& outcome);
 
   const Dependencies parts_;
-  const PeerCopy source_;
-  const bool wants_runs_;
+  const ArchiverAddress peer_;
+  const GuestId succession_;
   Done done_;
   std::unique_ptr<Link> link_;
   std::function<void(const SharedBytes&)> on_answer_;

@@ -42,9 +42,9 @@ void TenantRoom::measure() {
     uint64_t& used = used_[succession.runs.back().spec.tenant];
     used += succession.bytes_of_files() + cold_.bytes_in_use(id);
     for (const LogRun& run : succession.runs) {
-      if (run.open_entries.empty()) continue;
       used += run.open.size;
-      free_ -= std::min(free_, run.open.size);  // They are written again before the journal is cut.
+      // A closing writes these again. After a restart that holds for the filed ones too.
+      free_ -= std::min(free_, run.open.size);
     }
   }
 }

@@ -2,6 +2,7 @@
 
 #include "archiver/main/archiver_process.h"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include "archiver/core/archiver.h"
@@ -60,7 +61,6 @@ class ArchiverRole final : public node::NodeRole {
     options.store.on_failure = [this](const Error& error) {
       node_.give_up({fmt::format("the disk failed: {}. Mend it, then restart", error.message)});
     };
-    if (*s3) options.copied_through = [this] { return s3_copy_->copied_through(); };
     auto archiver = Archiver::open(node_.context(), self(), *disk_, std::move(options));
     TERCET_TRY(archiver);
     archiver_ = std::move(*archiver);
@@ -85,7 +85,7 @@ class ArchiverRole final : public node::NodeRole {
                   archiver_->count_followed());
     metrics.gauge("tercet_archiver_stored_bytes", "The size of its archive.", health.bytes);
     const FeedServer::Counters& counters = archiver_->counters();
-    metrics.counter("tercet_archiver_log_bytes_total", "Compressed log that gateways have sent it.",
+    metrics.counter("tercet_archiver_log_bytes_total", "Log that gateways have sent it.",
                     counters.log_bytes);
     metrics.counter("tercet_archiver_snapshots_total", "Snapshots that it has stored.",
                     counters.snapshots_stored);
@@ -136,6 +136,10 @@ class ArchiverRole final : public node::NodeRole {
 }  // namespace
 
 Result<> run_archiver(const ArchiverProcessOptions& options) {
+  // Frames of a megabyte come and go all the time. They are not to take fresh pages each.
+  mallopt(M_ARENA_MAX, 1);
+  mallopt(M_MMAP_THRESHOLD, 16 << 20);
+  mallopt(M_TRIM_THRESHOLD, 64 << 20);
   // Each replay holds a thread, and snapshots and catalogs must not queue behind those.
   return node::Node::run<ArchiverRole>(
       options, {.role = Role::kArchiver, .bulk_threads = 2 * replays_at_once() + 2});

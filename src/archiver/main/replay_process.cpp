@@ -5,6 +5,7 @@
 
 #include <fcntl.h>
 #include <cstdio>
+#include <filesystem>
 
 #include "common/base/codec.h"
 #include "common/base/sanitizer.h"
@@ -35,10 +36,26 @@ constexpr net::ProcessLimits kReplayLimits{
   _exit(stream == stdout ? 0 : 1);
 }
 
+// Only the engine of a log's own format gives its hashes again.
+Result<std::string> find_program_for(ByteView input) {
+  if (!needs_last_release(input)) return net::kThisProgram;
+  std::error_code unknown;
+  std::string frozen =
+      std::filesystem::read_symlink(net::kThisProgram, unknown).replace_filename("tercet-0.3.0");
+  if (::access(frozen.c_str(), X_OK) == 0) return frozen;
+  return fail(
+      "only release 0.3.0 replays its archived history, which starts before format 5, and the "
+      "archiver cannot run {}: {}. Install Tercet's package there, or build that program with "
+      "`make for-last-release`. Then restore again",
+      frozen, net::error_text());
+}
+
 }  // namespace
 
 Result<ReplayedGuest> replay_in_child(const std::string& data_dir, ByteView input, Disk& disk,
                                       const std::optional<ColdReplayFiles>& cold) {
+  const Result<std::string> program = find_program_for(input);
+  TERCET_TRY(program);
   Descriptor archived, scratch;
   std::vector<int> passed;
   if (cold) {
@@ -51,7 +68,7 @@ Result<ReplayedGuest> replay_in_child(const std::string& data_dir, ByteView inpu
   // An upgrade in the log may raise the guest's limits.
   const size_t largest = ReplicaMemory(replica::largest_spec()).largest_export();
   Result<net::ChildExit> child =
-      net::run_child(net::kThisProgram, {"tercet", kReplayCommand}, {input},
+      net::run_child(program->c_str(), {"tercet", kReplayCommand}, {input},
                      2 * kReplayLimits.cpu_time, largest + (1 << 20), passed);
   TERCET_TRY(child);
   if (auto replayed = decode<ReplayedGuest>(SharedBytes(std::move(child->output))))

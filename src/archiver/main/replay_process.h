@@ -1,5 +1,8 @@
 // Runs replay() in a confined child process. The child is given one guest's bytes, and its cold
 // pages to read. It has neither the archive's key nor any other file.
+//
+// For a history that starts before format 5, the child is the program tercet-0.3.0, beside this
+// one.
 
 #pragma once
 

@@ -137,7 +137,7 @@ void S3Copy::run(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const RealTime began = real_now();
     const Result<> copied = copy_if_changed(stop);
-    if (copied) copied_through_ = current_at_ = began;
+    if (copied) current_at_ = began;
     if (!copied && !stop.stop_requested()) options_.on_error(copied.error());
     sleep_unless_stopped(copied ? kCatalogLookPeriod : kS3RetryPeriod, stop);
   }
@@ -171,7 +171,6 @@ Result<Catalog> S3Copy::fetch_catalog_if_ours(S3Folder& s3, const std::set<std::
 }
 
 Result<> S3Copy::copy_if_changed(const std::stop_token& stop) {
-  const RealTime began = real_now();
   const Result<Bytes> sealed = read_file(options_.folder / CatalogFile::kName);
   TERCET_TRY(sealed);
   if (*sealed == copied_catalog_) return {};
@@ -213,7 +212,6 @@ Result<> S3Copy::copy_if_changed(const std::stop_token& stop) {
       own_catalog_line(next) + line_of_former_ + read_file(record).value_or("");
   TERCET_TRY(write_private_file(record, lines.substr(0, kMostRecorded)));
   TERCET_TRY(s3.put(CatalogFile::kName, next));
-  copied_through_ = began;
   named.merge(own->catalog.files());
   for (const std::string& object : *objects) {
     if (is_closed_file(object) && !named.contains(object.substr(0, object.find('.'))))

@@ -40,8 +40,6 @@ class S3Copy {
 
   // How long ago S3 last had the folder's newest catalog.
   Duration lag() const;
-  // S3 has the catalog of this time, even if it lacks some guest's files.
-  RealTime copied_through() const { return copied_through_; }
 
  private:
   void run(const std::stop_token& stop);
@@ -54,7 +52,6 @@ class S3Copy {
   Bytes copied_catalog_;
   std::string line_of_former_;  // Names the catalog that this round found in S3.
   std::atomic<RealTime> current_at_;
-  std::atomic<RealTime> copied_through_;
   std::jthread thread_;
 };
 

@@ -92,7 +92,8 @@ S3Folder::S3Folder(S3Location location, std::stop_token stop)
 }
 
 bool S3Folder::may_succeed_later() const {
-  return !stop_.stop_requested() && (status_ == 0 || status_ == 429 || status_ >= 500);
+  return !stop_.stop_requested() &&
+         (status_ == 0 || status_ == 429 || status_ >= 500 || error_code_ == "RequestTimeout");
 }
 
 Result<Bytes> S3Folder::send(const std::string& method, const std::string& target, ByteView body) {
@@ -109,6 +110,7 @@ Result<Bytes> S3Folder::send(const std::string& method, const std::string& targe
 Result<Bytes> S3Folder::send_once(const std::string& method, const std::string& target,
                                   ByteView body) {
   status_ = 0;
+  error_code_.clear();
   curl_slist* headers = nullptr;
   const absl::Cleanup free_headers = [&] { TERCET_CURL(curl_slist_free_all)(headers); };
   const auto add_header = [&](const std::string& line) {
@@ -151,7 +153,8 @@ Result<Bytes> S3Folder::send_once(const std::string& method, const std::string& 
   if (status_ / 100 == 2) return answer;
   pugi::xml_document error;
   error.load_buffer(answer.data(), answer.size());
-  return fail("{} {}: {} {:.100}", method, url, status_, error.child("Error").child_value("Code"));
+  error_code_ = error.child("Error").child_value("Code");
+  return fail("{} {}: {} {:.100}", method, url, status_, error_code_);
 }
 
 Result<std::set<std::string>> S3Folder::list() {

@@ -54,7 +54,8 @@ class S3Folder {
   S3Location location_;
   std::stop_token stop_;
   std::unique_ptr<void, void (*)(void*)> curl_;
-  long status_ = 0;  // Of the last request. Zero if it got no whole answer.
+  long status_ = 0;         // Of the last request. Zero if it got no whole answer.
+  std::string error_code_;  // Likewise. S3 gives its transient RequestTimeout the status 400.
 };
 
 constexpr size_t kS3RequestsAtOnce = 8;

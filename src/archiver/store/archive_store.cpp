@@ -1,5 +1,7 @@
 #include "archiver/store/archive_store.h"
 
+#include <ranges>
+
 #include "archiver/store/parity_file.h"
 #include "common/base/codec.h"
 #include "common/base/probe.h"
@@ -8,26 +10,46 @@
 namespace tercet::archive {
 namespace {
 
-Result<> write_entries(Disk& disk, const Secret& key, const std::string& name,
-                       const std::vector<PackedEntries>& entries) {
-  constexpr size_t kRecordSize = 256 << 10;
-  auto writer = SealedFileWriter::create(disk, key, name);
-  TERCET_TRY(writer);
-  Bytes record;
-  for (const PackedEntries& entry : entries) {
-    encode_to(record, entry);
-    if (record.size() < kRecordSize && &entry != &entries.back()) continue;
-    TERCET_TRY(writer->add(record));
-    record.clear();
-  }
-  return writer->finish();
-}
+// A rare large block should not keep its memory for ever.
+constexpr size_t kLargestKeptBlock = 4 << 20;
+// Busy guests' batches arrive together, after a tick. More writes at once would delay the logs of
+// hosts that share the disk. See journal/an-archiver-that-writes-once.md.
+constexpr size_t kFilesSyncedAtOnce = 2;
 
-Result<> write_closing(Disk& disk, const Secret& key, const Catalog::Closing& closing,
-                       uint64_t last_block, const Catalog::Printed& catalog) {
-  for (const auto& [name, entries] : closing) TERCET_TRY(write_entries(disk, key, name, entries));
+using OpenFiles = std::map<std::string, std::shared_ptr<EntryFile>>;
+
+Result<> write_closing(Disk& disk, const Secret& key, const OpenFiles& files, uint64_t last_block,
+                       const Catalog::Printed& catalog) {
+  for (const auto& [name, file] : files) TERCET_TRY(file->finish());
   return CatalogFile::write(disk, key, last_block, catalog);
 }
+
+// Gives filed batches their entries back, when the journal is replayed.
+class FiledRecords {
+ public:
+  FiledRecords(Disk& disk, const Secret& key, const std::vector<std::string>& names)
+      : disk_(disk), key_(key), names_(names.begin(), names.end()) {}
+
+  // False if its record is lost.
+  bool fill(FiledEntries& filed) {
+    // A closing may have finished the file, and then been cut short.
+    std::string stored_as = filed.file + std::string(kUnfinishedSuffix);
+    if (!names_.contains(stored_as)) stored_as = filed.file;
+    if (!names_.contains(stored_as)) return false;
+    const auto [file, is_new] = files_.try_emplace(stored_as);
+    if (is_new) file->second = read_sound_entries(disk_, key_, filed.file, stored_as);
+    if (filed.record >= file->second.size()) return false;
+    filed.appended.saved.packed = file->second[filed.record];
+    return true;
+  }
+  auto files_read() const { return std::views::keys(files_); }
+
+ private:
+  Disk& disk_;
+  const Secret& key_;
+  const std::set<std::string> names_;
+  std::map<std::string, std::vector<PackedEntries>> files_;
+};
 
 std::vector<std::string> files_named_by(const CatalogChange& change) {
   if (const auto* added = std::get_if<AddBase>(&change)) return {added->base.file};
@@ -78,6 +100,8 @@ Result<> ArchiveStore::read_disk() {
   TERCET_TRY(confirmed);
 
   bool is_sound = true;
+  bool lacks_entries = false;  // From there on, the journal is as good as cut.
+  FiledRecords filed_records(disk_, key_, *names);
   const auto replay = [&](auto, const SharedBytes& sealed) {
     const SharedBytes block(open_block(key_, sealed.view()).value_or(""));
     Decoder decoder(block);
@@ -90,15 +114,20 @@ Result<> ArchiveStore::read_disk() {
       auto change = decoder.take<CatalogChange>();
       if (const auto* skip = std::get_if<SkipBlocks>(&change)) last_block_ = skip->last;
       is_sound = decoder.ok();
-      if (is_sound) catalog_.apply(std::move(change));
+      if (auto* filed = std::get_if<FiledEntries>(&change); filed && is_sound && !lacks_entries) {
+        lacks_entries = !filed_records.fill(*filed);
+        filed_bytes_ += filed->appended.saved.packed.bytes.size();
+      }
+      if (is_sound && !lacks_entries) catalog_.apply(std::move(change));
     }
   };
   const auto accept = [&](const storage::WriteAheadLog::Remains& remains) -> Result<> {
     if (!is_sound) return fail("the journal is damaged, or does not belong with the catalog");
+    for (const std::string& file : filed_records.files_read()) recorded_files_.insert(file);
     TERCET_TRY(make_room(*names));
     const Bytes stray = open_block(key_, remains.block.value_or("")).value_or("");
-    const bool is_damaged =
-        remains.has_later_segment || Decoder(ByteView(stray)).take<uint64_t>() > last_block_;
+    const bool is_damaged = lacks_entries || remains.has_later_segment ||
+                            Decoder(ByteView(stray)).take<uint64_t>() > last_block_;
     return is_damaged || last_block_ < *confirmed ? stop_vouching() : Result<>();
   };
   auto journal = storage::WriteAheadLog::open(disk_, {}, replay, accept);
@@ -120,7 +149,7 @@ Result<> ArchiveStore::make_room(const std::vector<std::string>& names) {
   const std::map<std::string, uint64_t> named = catalog_.files();
   if (named.size() < files_before) when_closed([] {});
   for (const std::string& name : names) {
-    if (!is_closed_file(name) || named.contains(name)) continue;
+    if (!is_closed_file(name) || named.contains(name) || keeps(name)) continue;
     std::ignore = disk_.remove(parity_file_of(name));  // It may have none.
     // A removal alone frees the blocks only by and by.
     TERCET_TRY(disk_.open(name).and_then([](const auto& file) { return file->truncate(0); }));
@@ -132,10 +161,12 @@ Result<> ArchiveStore::make_room(const std::vector<std::string>& names) {
 // Any guest may have lost entries. That is made durable before the signs of it are cleared away.
 Result<> ArchiveStore::stop_vouching() {
   was_damaged_ = true;
-  journal_bytes_ = 0;
+  journal_bytes_ = filed_bytes_ = 0;
   catalog_.mark_as_copy();
-  const Catalog::Closing closing = catalog_.close_logs([this] { return draw_name("entries"); });
-  TERCET_TRY(write_closing(disk_, key_, closing, last_block_, catalog_.print()));
+  for (auto& [name, entries] : catalog_.close_logs(names_of_logs()))
+    open_file(name)->add(std::move(entries));
+  TERCET_TRY(
+      write_closing(disk_, key_, std::exchange(open_files_, {}), last_block_, catalog_.print()));
   return mark_->reset(last_block_);
 }
 
@@ -143,19 +174,127 @@ std::string ArchiveStore::draw_name(std::string_view kind) {
   return fmt::format("{}-{}", kind, to_hex(loop_.random_bytes(12)));
 }
 
+Catalog::DrawName ArchiveStore::names_of_logs() {
+  return [this] { return draw_name("entries"); };
+}
+
+std::shared_ptr<EntryFile> ArchiveStore::open_file(const std::string& name) {
+  std::shared_ptr<EntryFile>& file = open_files_[name];
+  if (!file) file = std::make_shared<EntryFile>(disk_, key_, cipher(), name);
+  recorded_files_.insert(name);
+  return file;
+}
+
+// Filing.
+
+// The last release cannot follow the journal's references.
+bool ArchiveStore::is_worth_filing(const AppendEntries& appended) const {
+  return catalog_.peers() && appended.saved.packed.bytes.size() >= options_.least_filed;
+}
+
+// The write begins after this turn of the loop, in which the batch may yet be hurried.
+void ArchiveStore::file_batch(AppendEntries appended) {
+  const GuestId id = appended.succession;
+  filed_bytes_ += appended.saved.packed.bytes.size();
+  catalog_.apply(appended);
+  GuestFiling& filing = filings_[id];
+  filing.batches.push_back({{std::move(appended)}});
+  if (filing.batches.size() == 1)
+    loop_.defer(filing.lifetime.guard([this, id] { sync_filing(id); }));
+}
+
+// The waiting batches are the last of the run's entries, since later ones join them.
+void ArchiveStore::sync_filing(GuestId succession) {
+  GuestFiling& filing = filings_.at(succession);
+  auto [name, entries] = catalog_.file_entries(succession, names_of_logs());
+  TERCET_CHECK(entries.size() >= filing.batches.size());
+  const std::shared_ptr<EntryFile> file = open_file(name);
+  uint64_t record = file->add(std::move(entries)) - filing.batches.size();
+  for (WaitingBatch& batch : filing.batches) {
+    batch.filed.file = name;
+    batch.filed.record = record++;
+  }
+  const Task go_on = filing.lifetime.guard(
+      [this, succession, batches = filing.batches.size()] { on_filed(succession, batches); });
+  waiting_file_syncs_.push_back({file, go_on});
+  start_file_syncs();
+}
+
+void ArchiveStore::start_file_syncs() {
+  while (running_file_syncs_ < kFilesSyncedAtOnce && !waiting_file_syncs_.empty()) {
+    const FileSync next = std::move(waiting_file_syncs_.front());
+    waiting_file_syncs_.pop_front();
+    ++running_file_syncs_;
+    offload(
+        loop_, Lane::kBulk, [file = next.file] { return file->sync(); },
+        lifetime_.guard([this, on_synced = next.on_synced](const Result<>& synced) {
+          if (!synced) return give_up(synced.error());
+          --running_file_syncs_;
+          on_synced();
+          start_file_syncs();
+        }));
+  }
+}
+
+void ArchiveStore::on_filed(GuestId succession, size_t batches) {
+  TERCET_PROBE("archiver: wrote entries only to their own file");
+  std::deque<WaitingBatch>& waiting = filings_.at(succession).batches;
+  for (; batches > 0; --batches, waiting.pop_front()) {
+    FiledEntries& filed = waiting.front().filed;
+    names_new_files_ |= named_in_journal_.insert(filed.file).second;
+    filed.appended.saved.packed = {};
+    write(std::move(filed));
+    std::ranges::move(waiting.front().awaiting, std::back_inserter(awaiting_sync_));
+  }
+  if (!waiting.empty()) return sync_filing(succession);
+  filings_.erase(succession);
+}
+
+void ArchiveStore::hurry(GuestId succession) {
+  const auto filing = filings_.extract(succession);
+  if (!filing) return;
+  TERCET_PROBE("archiver: did not wait for a guest's own file");
+  for (WaitingBatch& batch : filing.mapped().batches) {
+    filed_bytes_ -= batch.filed.appended.saved.packed.bytes.size();
+    write(std::move(batch.filed.appended));
+    std::ranges::move(batch.awaiting, std::back_inserter(awaiting_sync_));
+  }
+}
+
+void ArchiveStore::hurry_all() {
+  while (!filings_.empty()) hurry(filings_.begin()->first);
+}
+
 // The journal.
 
-void ArchiveStore::record(CatalogChange change) {
+void ArchiveStore::write(const CatalogChange& change) {
   if (unwritten_.empty()) encode_to(unwritten_, ++last_block_);
   encode_to(unwritten_, change);
-  if (const auto* skip = std::get_if<SkipBlocks>(&change)) last_block_ = skip->last;
-  if (const auto* fed = std::get_if<AppendEntries>(&change)) refused_.erase(fed->succession);
+  request_commit();
+}
+
+void ArchiveStore::record(CatalogChange change) {
+  if (auto* fed = std::get_if<AppendEntries>(&change)) {
+    refused_.erase(fed->succession);
+    if (is_filing(fed->succession) || is_worth_filing(*fed)) return file_batch(std::move(*fed));
+    // It is kept until the closing, and must not keep the large batches of its frame with it.
+    fed->saved.packed.bytes = SharedBytes(Bytes(fed->saved.packed.bytes.view()));
+  } else {
+    hurry_all();
+  }
+  write(change);
   for (const std::string& file : files_named_by(change)) {
     recorded_files_.insert(file);
     names_new_files_ = true;
   }
   catalog_.apply(std::move(change));
-  request_commit();
+}
+
+void ArchiveStore::take_standings(std::span<const Standing> of_peers) {
+  const Standing own = catalog_.standing_of(of_peers.front().succession);
+  Standing merged = own;
+  merged.take(of_peers);
+  if (merged != own) record(merged);
 }
 
 void ArchiveStore::before_commit(Task task) {
@@ -164,6 +303,13 @@ void ArchiveStore::before_commit(Task task) {
 }
 
 void ArchiveStore::when_durable(Task task) {
+  hurry_all();
+  when_journaled(std::nullopt, std::move(task));
+}
+
+void ArchiveStore::when_journaled(std::optional<GuestId> filing, Task task) {
+  if (filing && is_filing(*filing))
+    return filings_.at(*filing).batches.back().awaiting.push_back(std::move(task));
   awaiting_sync_.push_back(std::move(task));
   request_commit();
 }
@@ -174,23 +320,34 @@ void ArchiveStore::when_closed(Task task) {
   request_commit();
 }
 
+void ArchiveStore::after_this_closing(Task task) {
+  TERCET_CHECK(is_closing_);
+  awaiting_this_closing_.push_back(std::move(task));
+}
+
 void ArchiveStore::request_commit() {
   if (!std::exchange(is_committing_, true)) loop_.defer(lifetime_.guard([this] { commit(); }));
 }
 
 void ArchiveStore::commit() {
   for (const Task& task : std::exchange(before_commit_, {})) task();
+  const bool closes = !is_closing_ && (is_closing_due_ || weight_of_journal() + unwritten_.size() >=
+                                                              options_.journal_size);
+  if (closes) hurry_all();  // The catalog has those batches, so no later block may.
   journal_bytes_ += unwritten_.size();
-  if (!is_closing_ && (is_closing_due_ || journal_bytes_ >= options_.journal_size)) close_files();
+  if (closes) close_files();
+  unwritten_.swap(*committed_);
+  unwritten_.clear();
+  if (unwritten_.capacity() > kLargestKeptBlock) unwritten_.shrink_to_fit();
   offload(
       loop_, Lane::kLog,
       [journal = journal_, mark = mark_, number = last_block_, &disk = disk_, key = key_,
-       block = std::exchange(unwritten_, {}), syncs_names = std::exchange(names_new_files_, false),
+       cipher = cipher(), block = committed_, syncs_names = std::exchange(names_new_files_, false),
        first_needed = first_needed_segment_]() -> Result<storage::Segment> {
         TERCET_TRY(journal->discard_before(first_needed));
         if (syncs_names) TERCET_TRY(disk.sync_names());
-        if (block.empty()) return 0;
-        const Result<storage::Segment> segment = journal->commit(seal_block(key, block));
+        if (block->empty()) return 0;
+        const Result<storage::Segment> segment = journal->commit(seal_block(key, *block, cipher));
         TERCET_TRY(segment);
         TERCET_TRY(mark->raise(number));
         return *segment;
@@ -219,15 +376,19 @@ void ArchiveStore::close_files() {
   TERCET_PROBE("archiver: wrote a catalog");
   is_closing_ = true;
   is_closing_due_ = false;
-  journal_bytes_ = 0;
-  Catalog::Closing closing = catalog_.close_logs([this] { return draw_name("entries"); });
+  awaiting_this_closing_ = std::exchange(awaiting_closing_, {});
+  journal_bytes_ = filed_bytes_ = 0;
+  named_in_journal_.clear();
+  std::vector<Catalog::Filing> closing = catalog_.close_logs(names_of_logs());
   catalog_.grow_older(loop_.now() - std::exchange(aged_at_, loop_.now()),
                       std::exchange(refused_, {}));
   const bool may_delete = pin_.use_count() == 1;
   if (may_delete) catalog_.prune(loop_.wall_time(), options_.keep_stopped);
 
   const std::map<std::string, uint64_t> named = catalog_.files();
-  std::erase_if(closing, [&](const auto& log) { return !named.contains(log.first); });
+  for (auto& [name, entries] : closing) {
+    if (named.contains(name)) open_file(name)->add(std::move(entries));
+  }
   std::erase_if(recorded_files_, [&](const std::string& file) { return named.contains(file); });
   if (may_delete) unneeded_.swap(recorded_files_);
   closed_bytes_ = 0;
@@ -238,33 +399,34 @@ void ArchiveStore::close_files() {
 
   offload(
       loop_, Lane::kBulk,
-      [&disk = disk_, key = key_, closing = std::move(closing), unneeded = unneeded_,
+      [&disk = disk_, key = key_, files = std::exchange(open_files_, {}), unneeded = unneeded_,
        last_block = last_block_, catalog = catalog_.print()]() mutable -> Result<> {
-        TERCET_TRY(write_closing(disk, key, std::exchange(closing, {}), last_block, catalog));
+        TERCET_TRY(write_closing(disk, key, std::exchange(files, {}), last_block, catalog));
         for (const std::string& name : unneeded) {
           std::ignore = disk.remove(parity_file_of(name));
           TERCET_TRY(disk.remove(name));
         }
         return {};
       },
-      lifetime_.guard([this, covered = last_segment_,
-                       waiting = std::exchange(awaiting_closing_, {})](const Result<>& written) {
+      lifetime_.guard([this, covered = last_segment_](const Result<>& written) {
         if (!written) return give_up(written.error());
         first_needed_segment_ = covered;
-        on_closed(waiting);
+        on_closed();
       }));
 }
 
-void ArchiveStore::on_closed(const std::vector<Task>& waiting) {
+void ArchiveStore::on_closed() {
   is_closing_ = false;
   unneeded_.clear();
   closing_timer_->set(loop_.now() + options_.journal_age);
-  for (const Task& task : waiting) task();
+  for (const Task& task : std::exchange(awaiting_this_closing_, {})) task();
   if (is_closing_due_) request_commit();
 }
 
 void ArchiveStore::give_up(const Error& error) {
   lifetime_.renew();
+  filings_.clear();
+  waiting_file_syncs_.clear();
   is_committing_ = true;
   options_.on_failure(error);
 }

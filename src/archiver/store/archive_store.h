@@ -3,16 +3,25 @@
 //   catalog                     a Catalog, as of one block of the journal
 //   entries-*, snapshot-*,      the closed files that it names. None ever changes
 //   blob-*
+//   entries-*.new               a busy guest's latest entries, which the journal refers to
 //   log-*                       the journal: every CatalogChange since
 //   journal-end                 a JournalMark
 //
 // All guests share the journal, so one sync confirms all of their entries. From time to time each
 // guest's entries move into a closed file of its own, a new catalog is written, and the journal is
 // cut. So a catalog and its closed files are a whole archive, which can be copied elsewhere.
+//
+// That writes an entry twice, which costs less than a sync for each quiet guest. A large batch is
+// worth a sync of its own, so it is *filed*: appended to its guest's next closed file at once. The
+// journal is then told only where it lies. Only that guest's next entries wait for the file. Any
+// other change or answer that must follow the batch has it written to the journal after all.
 
 #pragma once
 
+#include <deque>
+
 #include "archiver/store/catalog_file.h"
+#include "archiver/store/entry_file.h"
 #include "archiver/store/journal_mark.h"
 #include "common/runtime/lifetime.h"
 #include "common/runtime/loop.h"
@@ -24,9 +33,13 @@ class ArchiveStore {
  public:
   struct Options {
     Bytes key;
-    // A new catalog is written when the journal is this large or this old.
+    // A new catalog is written when the journal is this large or this old. What it has only
+    // references to counts for a quarter.
     size_t journal_size = 64 << 20;
     Duration journal_age = 1min;
+    // A little under what a gateway sends early for a busy guest. Gateways hurry only a
+    // kLargeBatch.
+    size_t least_filed = 120 << 10;
     Duration keep_stopped = 24h;
     std::function<void(const Error&)> on_failure;  // Nothing more is confirmed after it.
   };
@@ -38,12 +51,23 @@ class ArchiveStore {
   const Catalog& catalog() const { return catalog_; }
   // A file that it names must have been finished.
   void record(CatalogChange change);
+  // That guest's entries go to the journal now, if they still wait for their file.
+  void hurry(GuestId succession);
+  // Those of one succession, from one peer each. It records whatever they add.
+  void take_standings(std::span<const Standing> of_peers);
   // Just before the next sync begins, which then covers what `task` records and awaits.
   void before_commit(Task task);
   // Later, once all that has been recorded is durable.
   void when_durable(Task task);
+  // Later, once all is durable but the batches that are being filed: those of that guest too, if
+  // one is given. It hurries nothing.
+  void when_journaled(std::optional<GuestId> filing, Task task);
+  bool is_filing(GuestId succession) const { return filings_.contains(succession); }
   // Later, once all that has been recorded is in closed files.
   void when_closed(Task task);
+  // Once the files that are being closed have been written. It calls for no further closing, which
+  // would cost every guest a file. Requires: is_closing().
+  void after_this_closing(Task task);
   // See Succession::refused_for.
   void on_refused(GuestId succession) { refused_.insert(succession); }
   bool is_closing() const { return is_closing_; }
@@ -64,30 +88,57 @@ class ArchiveStore {
   bool was_damaged() const { return was_damaged_; }
   // A write has failed.
   void give_up(const Error& error);
-  uint64_t bytes() const { return closed_bytes_ + journal_bytes_; }
+  uint64_t bytes() const { return closed_bytes_ + journal_bytes_ + filed_bytes_; }
   uint64_t last_block() const { return last_block_; }
   // Entries stay in memory until they are in closed files. This is the share of the room for them
   // that is taken: at most a quarter while the disk keeps up.
   double backlog() const {
-    return (unwritten_.size() + journal_bytes_) / (4.0 * options_.journal_size);
+    return (unwritten_.size() + weight_of_journal()) / (4.0 * options_.journal_size);
   }
   bool is_overloaded() const { return backlog() > 1; }
 
   std::string draw_name(std::string_view kind);
   Disk& disk() const { return disk_; }
   const Secret& key() const { return key_; }
+  // For what is written in bulk. The last release can read its folder until it has met its peers.
+  Cipher cipher() const { return catalog_.peers() ? Cipher::kAesGcm : Cipher::kSecretStream; }
 
  private:
+  // The catalog has it, and the journal does not yet.
+  struct WaitingBatch {
+    FiledEntries filed;          // It has no file until it has been given to one.
+    std::vector<Task> awaiting;  // Its block's sync.
+  };
+  struct GuestFiling {
+    std::deque<WaitingBatch> batches;  // Never empty.
+    Lifetime lifetime;
+  };
+  struct FileSync {
+    std::shared_ptr<EntryFile> file;
+    Task on_synced;
+  };
+
   ArchiveStore(Loop& loop, Disk& disk, Options options);
   Result<> read_disk();
   Result<> read_catalog();
   Result<> make_room(const std::vector<std::string>& names);
   Result<> stop_vouching();
 
+  bool is_worth_filing(const AppendEntries& appended) const;
+  void file_batch(AppendEntries appended);
+  void sync_filing(GuestId succession);
+  void start_file_syncs();
+  void on_filed(GuestId succession, size_t batches);
+  void hurry_all();
+  std::shared_ptr<EntryFile> open_file(const std::string& name);
+  Catalog::DrawName names_of_logs();
+
+  size_t weight_of_journal() const { return journal_bytes_ + filed_bytes_ / 4; }
+  void write(const CatalogChange& change);
   void request_commit();
   void commit();
   void close_files();
-  void on_closed(const std::vector<Task>& waiting);
+  void on_closed();
 
   Loop& loop_;
   Disk& disk_;
@@ -102,10 +153,18 @@ class ArchiveStore {
   storage::Segment first_needed_segment_ = 0;
 
   Bytes unwritten_;
+  const std::shared_ptr<Bytes> committed_ = std::make_shared<Bytes>();  // They take turns.
   bool names_new_files_ = false;
   std::vector<Task> before_commit_;
   std::vector<Task> awaiting_sync_;
   bool is_committing_ = false;  // Or about to.
+
+  std::map<GuestId, GuestFiling> filings_;
+  std::deque<FileSync> waiting_file_syncs_;
+  size_t running_file_syncs_ = 0;
+  std::map<std::string, std::shared_ptr<EntryFile>> open_files_;
+  std::set<std::string> named_in_journal_;  // Those of them whose names it has had synced.
+  size_t filed_bytes_ = 0;                  // Since the last catalog.
 
   std::set<std::string> recorded_files_;  // Since the last catalog, which may not name them all.
   std::set<std::string> unneeded_;
@@ -115,7 +174,8 @@ class ArchiveStore {
   std::set<GuestId> refused_;  // Since then.
   bool is_closing_due_ = false;
   bool is_closing_ = false;
-  std::vector<Task> awaiting_closing_;
+  std::vector<Task> awaiting_closing_;  // The next.
+  std::vector<Task> awaiting_this_closing_;
   const std::unique_ptr<Timer> closing_timer_;
 
   const std::shared_ptr<const void> pin_ = std::make_shared<char>();

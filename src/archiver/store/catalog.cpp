@@ -4,7 +4,7 @@
 #include <ranges>
 #include <set>
 
-#include "cluster/records/keys.h"
+#include "cluster/records/format5_records.h"
 #include "common/base/codec.h"
 #include "common/base/overloaded.h"
 
@@ -33,7 +33,14 @@ void append_entries(LogRun& run, SavedEntries saved) {
     if (run.agreed.size() == kRememberedAgreements) run.agreed.erase(run.agreed.begin());
     run.agreed.push_back(agreed);
   }
-  if (run.open_entries.empty()) run.open = {.first = saved.first};
+  if (!run.has_open_entries()) {
+    run.open = {.first = saved.first};
+    run.closed_end = {.last = run.last,
+                      .last_epoch = run.last_epoch,
+                      .last_mac = run.last_mac,
+                      .last_anchor = run.last_anchor,
+                      .calendar_origin = run.calendar_origin};
+  }
   run.last = run.open.last = saved.last;
   run.last_epoch = saved.last_epoch;
   run.last_mac = saved.last_mac;
@@ -42,7 +49,13 @@ void append_entries(LogRun& run, SavedEntries saved) {
   run.calendar_origin = saved.calendar_origin;
   run.open.size += saved.packed.bytes.size();
   run.open.weight += saved.weight;
-  run.open_entries.push_back(std::move(saved.packed));
+  run.unfiled.push_back(std::move(saved.packed));
+}
+
+Catalog::Filing take_unfiled(LogRun& run, const Catalog::DrawName& draw_name) {
+  TERCET_CHECK(run.has_open_entries());
+  if (run.open.file.empty()) run.open.file = draw_name();
+  return {run.open.file, std::exchange(run.unfiled, {})};
 }
 
 std::set<std::string> modules_used_by(const std::vector<LogRun>& runs) {
@@ -70,8 +83,35 @@ uint64_t LogRun::log_size_from(Index index) const {
     if (to >= index) size += whole * (to + 1 - std::max(from, index)) / (to + 1 - from);
   };
   for (const ClosedLog& log : logs) add(log.first, log.last, log.weight);
-  if (!open_entries.empty()) add(open.first, open.last, open.weight);
+  if (has_open_entries()) add(open.first, open.last, open.weight);
   return size;
+}
+
+LogRun LogRun::closed_part() const {
+  LogRun part = *this;
+  if (!has_open_entries()) return part;
+  part.open = {};
+  part.unfiled.clear();
+  part.has_ended = false;
+  part.last = closed_end.last;
+  part.last_epoch = closed_end.last_epoch;
+  part.last_mac = closed_end.last_mac;
+  part.last_anchor = closed_end.last_anchor;
+  part.calendar_origin = closed_end.calendar_origin;
+  std::erase_if(part.bases, [&](const auto& base) { return base.checkpoint.index > part.last; });
+  std::erase_if(part.upgrades, [&](const auto& upgrade) { return upgrade.index > part.last; });
+  return part;
+}
+
+void LogRun::drop_before(Index index) {
+  Index from = 0;
+  for (const ReplayBase& base : bases) {
+    if (base.checkpoint.index <= index) from = std::max(from, base.checkpoint.index);
+  }
+  std::erase_if(bases, [&](const ReplayBase& base) { return base.checkpoint.index < from; });
+  std::erase_if(logs, [&](const ClosedLog& log) { return log.last < from; });
+  std::erase_if(upgrades, [&](const LoggedUpgrade& upgrade) { return upgrade.index < from; });
+  first = std::max(first, from);
 }
 
 std::vector<std::string> files_of_runs(std::span<const LogRun> runs) {
@@ -84,8 +124,11 @@ std::vector<std::string> files_of_runs(std::span<const LogRun> runs) {
   return files;
 }
 
-bool Succession::has_open_entries() const {
-  return std::ranges::any_of(runs, [](const LogRun& run) { return !run.open_entries.empty(); });
+// By the gateway's calendar as well as this one.
+WallTime Succession::oldest_moment_kept(WallTime now) const {
+  const Duration since_end = notes.stopped_for + refused_for;
+  return std::min(now, runs.back().ends_at() + since_end) -
+         runs.back().spec.archive.value.retention;
 }
 
 uint64_t Succession::bytes_of_files() const {
@@ -113,18 +156,30 @@ std::optional<Catalog> Catalog::parse(const Printed& printed) {
   for (const auto& each : decoder.take<std::vector<StoredBlob>>()) catalog.blobs_[each.hash] = each;
   for (const auto& each : decoder.take<std::vector<SiteRecords>>())
     catalog.sites_[each.site] = each;
+  if (!decoder.at_end()) decoder.get(catalog.register_);
   if (!decoder.ok() || !decoder.at_end()) return std::nullopt;
   for (Decoder notes{ByteView(printed.notes)}; !notes.at_end();) {
     const auto id = notes.take<GuestId>();
     notes.get(catalog.succession(id).notes);
     if (!notes.ok()) return std::nullopt;
   }
+  if (printed.quorum.empty()) return catalog;
+  Decoder quorum{ByteView(printed.quorum)};
+  catalog.peers_ = quorum.take<SetPeers>();
+  for (const Standing& each : quorum.take<std::vector<Standing>>()) catalog.apply(each);
+  if (!quorum.ok() || !quorum.at_end()) return std::nullopt;
   return catalog;
 }
 
 Catalog::Printed Catalog::print() const {
   Printed printed{.rest = encode(values_of(successions_), values_of(blobs_), values_of(sites_))};
+  // The last release can read it until a leader of format 6 has claimed the register.
+  if (register_.promised > 0) encode_to(printed.rest, register_);
   for (const auto& [id, each] : successions_) encode_to(printed.notes, id, each.notes);
+  if (!peers_) return printed;
+  std::vector<Standing> standings;
+  for (const auto& [id, each] : successions_) standings.push_back(standing_of(id));
+  printed.quorum = encode(*peers_, standings);
   return printed;
 }
 
@@ -153,7 +208,14 @@ void Catalog::apply(CatalogChange change) {
           [&](const StopNotice& stop) {
             if (find(stop.succession)) succession(stop.succession).notes.stopped = stop.guest;
           },
+          [&](FiledEntries& filed) { apply(std::move(filed.appended)); },
           [](const SkipBlocks&) {},
+          [&](const Standing& standing) {
+            Succession& own = succession(standing.succession);
+            own.generation = std::max(own.generation, standing.generation);
+            own.standing = standing;
+          },
+          [&](SetPeers& peers) { peers_ = std::move(peers); },
           [&](const StopVouching& old) {
             for (LogRun& run : succession(old.succession).runs) run.is_copy = true;
           },
@@ -163,6 +225,8 @@ void Catalog::apply(CatalogChange change) {
           },
           [&](const StoredBlob& blob) { blobs_[blob.hash] = blob; },
           [&](SiteRecords& site) { put_site(std::move(site)); },
+          [&](const ClaimRegister& claim) { register_.promised = claim.term; },
+          [&](StoreRegister& sent) { store_register(std::move(sent)); },
           [&](SetRoster& set) { succession(set.succession).notes.roster = std::move(set.roster); },
           [&](const EndRun& ended) {
             successions_.at(ended.succession).runs.back().has_ended = true;
@@ -175,7 +239,9 @@ void Catalog::apply(CatalogChange change) {
 void Catalog::mark_as_copy() {
   for (auto& [id, each] : successions_) {
     for (LogRun& run : each.runs) run.is_copy = true;
+    each.standing.vouches = false;
   }
+  register_.copy.may_be_behind = true;
   std::erase_if(blobs_, [](const auto& blob) { return !blob.second.cold.ref.hash.is_zero(); });
 }
 
@@ -203,11 +269,6 @@ void Catalog::add_base(AddBase added) {
 void Catalog::adopt_runs(AdoptRuns adopted) {
   Succession& own = succession(adopted.succession);
   uint64_t number = own.runs.empty() ? 0 : own.runs.back().number;
-  std::vector<ReplayPoint>& borrowed = adopted.notes.borrowed_ends;
-  borrowed = own.notes.borrowed_ends;
-  for (const LogRun& run : adopted.runs) {
-    if (run.is_copy && std::ranges::count(borrowed, run.end()) == 0) borrowed.push_back(run.end());
-  }
   // Of the runs that have a moment, the last is asked. That must be the longest, and a witness.
   const auto rank = [](const LogRun& run) { return std::pair(run.end(), !run.is_copy); };
   for (LogRun& run : own.runs) {
@@ -234,13 +295,38 @@ void Catalog::put_site(SiteRecords site) {
   stored = std::move(site);
 }
 
-Catalog::Closing Catalog::close_logs(const std::function<std::string()>& draw_name) {
-  Closing closing;
+void Catalog::store_register(StoreRegister sent) {
+  // The leader has read the sites. Only they had the stops of format 5.
+  for (const auto& [id, is_stopped] :
+       sites_.empty() ? std::map<GuestId, bool>() : unlisted_successions()) {
+    Succession& each = succession(id);
+    if (is_stopped && !each.runs.empty()) each.notes.stopped = each.runs.back().spec.id;
+  }
+  sites_.clear();
+
+  std::vector<RegisterEntry> entries;
+  if (sent.after) entries = std::move(register_.copy.entries);
+  for (RegisterEntry& entry : sent.copy.entries) {
+    auto at = std::ranges::lower_bound(entries, entry.key, {}, &RegisterEntry::key);
+    if (at == entries.end() || at->key != entry.key) at = entries.insert(at, {entry.key});
+    at->value = std::move(entry.value);
+    if (!at->value) entries.erase(at);
+  }
+  register_ = {std::max(register_.promised, sent.copy.mark.term), std::move(sent.copy)};
+  register_.copy.entries = std::move(entries);
+}
+
+Catalog::Filing Catalog::file_entries(GuestId succession, const DrawName& draw_name) {
+  return take_unfiled(successions_.at(succession).runs.back(), draw_name);
+}
+
+std::vector<Catalog::Filing> Catalog::close_logs(const DrawName& draw_name) {
+  std::vector<Filing> closing;
   for (auto& [id, each] : successions_) {
     for (LogRun& run : each.runs) {
-      if (run.open_entries.empty()) continue;
-      run.logs.emplace_back(run.open).file = draw_name();
-      closing.emplace_back(run.logs.back().file, std::exchange(run.open_entries, {}));
+      if (!run.has_open_entries()) continue;
+      closing.push_back(take_unfiled(run, draw_name));
+      run.logs.push_back(std::exchange(run.open, {}));
     }
   }
   return closing;
@@ -257,7 +343,7 @@ std::set<GuestId> Catalog::successions_with_recorded_stops() const {
   for (const auto& [id, each] : successions_) {
     if (each.runs.empty()) continue;
     const GuestSpec& spec = each.runs.back().spec;
-    if (recorded.contains(cluster::keys::stop(spec.tenant, spec.id))) stopped.insert(id);
+    if (recorded.contains(cluster::format5::stop_key(spec.tenant, spec.id))) stopped.insert(id);
   }
   return stopped;
 }
@@ -292,9 +378,18 @@ void Catalog::prune(WallTime now, Duration keep_stopped) {
       each.runs.clear();
     prune_runs(each, now);
   }
-  // A seal is kept for good, since a cut-off original may come back at any time.
-  std::erase_if(successions_, [](const auto& each) {
-    return each.second.runs.empty() && each.second.generation == 0;
+  // The seal of a restore is kept for good, since a cut-off original may come back at any time. A
+  // guest that was only stopped has been fenced, so its seal goes with its record.
+  std::erase_if(successions_, [&](const auto& item) {
+    const Succession& each = item.second;
+    const bool was_only_stopped =
+        each.generation == 1 && each.notes.stopped == each.id && register_.copy.exists() &&
+        !std::ranges::binary_search(register_.copy.entries, cluster::keys::succession(each.id), {},
+                                    &RegisterEntry::key);
+    // A promise comes before the first entries, and a head before the copy.
+    const bool awaits_runs =
+        each.notes.stopped_for < kUnusedBlobLife && each.standing.promise != Promise{};
+    return each.runs.empty() && ((each.generation == 0 && !awaits_runs) || was_only_stopped);
   });
   prune_blobs();
 }
@@ -309,14 +404,11 @@ void Catalog::prune_at_start(WallTime now, Duration keep_stopped) {
 void Catalog::prune_runs(Succession& succession, WallTime now) const {
   std::vector<LogRun>& runs = succession.runs;
   if (runs.empty()) return;
-  // By the gateway's calendar as well as this one.
-  const Duration since_end = succession.notes.stopped_for + succession.refused_for;
-  const WallTime oldest =
-      std::min(now, runs.back().ends_at() + since_end) - runs.back().spec.archive.value.retention;
   const std::optional<ReplayRange> best = best_range(succession);
   const uint64_t best_run = best ? best->run->number : 0;
   const Index best_base = best ? best->base->checkpoint.index : 0;
-  const std::optional<ReplayRange> earliest = range_at(succession, oldest);
+  const std::optional<ReplayRange> earliest =
+      range_at(succession, succession.oldest_moment_kept(now));
   const uint64_t first_run = earliest ? earliest->run->number : 0;
   Index first_base = earliest ? earliest->base->checkpoint.index : 0;
   if (first_run == best_run) first_base = std::min(first_base, best_base);
@@ -325,12 +417,8 @@ void Catalog::prune_runs(Succession& succession, WallTime now) const {
     return run.number < first_run || (run.number != newest && run.bases.empty());
   });
   if (!earliest) return;
-  LogRun& run = runs.front();
-  TERCET_CHECK(run.number == first_run);
-  std::erase_if(run.bases, [&](const auto& base) { return base.checkpoint.index < first_base; });
-  std::erase_if(run.logs, [&](const ClosedLog& log) { return log.last < first_base; });
-  std::erase_if(run.upgrades, [&](const auto& upgrade) { return upgrade.index < first_base; });
-  run.first = std::max(run.first, first_base);
+  TERCET_CHECK(runs.front().number == first_run);
+  runs.front().drop_before(first_base);
 }
 
 void Catalog::prune_blobs() {
@@ -343,6 +431,12 @@ void Catalog::prune_blobs() {
 
 std::set<GuestId> Catalog::listed_successions() const {
   std::set<GuestId> listed;
+  for (const auto& [id, each] : successions_) {
+    if (register_.copy.exists() && !each.runs.empty() &&
+        each.notes.stopped != each.runs.back().spec.id) {
+      listed.insert(id);
+    }
+  }
   for (const auto& [id, site] : sites_) {
     for (const SiteRecords::Guest& guest : site.guests) listed.insert(guest.succession);
   }
@@ -393,6 +487,32 @@ std::map<std::string, uint64_t> Catalog::bytes_beside_running_guests() const {
 const Succession* Catalog::find(GuestId succession) const {
   const auto found = successions_.find(succession);
   return found == successions_.end() ? nullptr : &found->second;
+}
+
+// A roster also counts any members that its set had too many.
+uint32_t Catalog::set_size() const {
+  size_t size = peers_ ? peers_->size : 0;
+  for (const auto& [id, each] : successions_)
+    size = std::max(size, std::min(each.notes.roster.ids.size(), kFullSet));
+  return size;
+}
+
+Standing Catalog::standing_of(GuestId id) const {
+  const Succession* own = find(id);
+  Standing standing = own ? own->standing : Standing{};
+  standing.succession = id;
+  if (!own) return standing;
+  standing.generation = own->generation;
+  if (standing.set_size == 0) standing.set_size = own->notes.roster.ids.size();
+  if (!own->runs.empty()) {
+    const Promise followed{own->runs.back().end().generation, own->runs.back().last_epoch};
+    if (standing.promise.is_before(followed)) standing.promise = followed;
+  }
+  if (const std::optional<ReplayRange> range = best_range(*own)) {
+    standing.head = std::max(standing.head, range->end);
+    standing.vouches |= !range->run->is_copy;
+  }
+  return standing;
 }
 
 const StoredBlob* Catalog::find_blob(const std::string& hash) const {

@@ -49,7 +49,7 @@ struct LogRun {
   Digest last_mac;
   VirtualTime last_anchor;
   WallTime calendar_origin;
-  bool is_copy = false;    // From S3 or a damaged journal, so it may lack confirmed entries.
+  bool is_copy = false;    // From a peer, S3 or a damaged journal. No feed continues it.
   bool has_ended = false;  // The gateway of `last_epoch` let the guest go, and had saved no more.
 
   std::vector<ReplayBase> bases;  // Oldest first, as are the next three.
@@ -57,12 +57,20 @@ struct LogRun {
   std::vector<LoggedUpgrade> upgrades;
   std::vector<Checkpoint> agreed;  // The last few that the log has announced.
 
-  std::vector<PackedEntries> open_entries;  // After `logs`. Only the journal has them.
-  ClosedLog open;                           // What those will be, but for the file.
+  // The open entries come after `logs`, and only the journal knows of them. This is what they will
+  // be once closed. It has a file already if some have been written to one.
+  ClosedLog open;
+  std::vector<PackedEntries> unfiled;  // The last open entries, which no file has been given.
+  SavedEntries closed_end;             // While there are open entries, the end of `logs`.
 
+  bool has_open_entries() const { return open.last != 0; }
   WallTime ends_at() const { return calendar_origin + last_anchor.time_since_epoch(); }
   ReplayPoint end() const { return {spec.archive.value.generation, last_epoch, last}; }
   uint64_t log_size_from(Index index) const;
+  // Without its open entries. It may be left with no base.
+  LogRun closed_part() const;
+  // Keeps only what a replay from the last base up to that index needs, if it has such a base.
+  void drop_before(Index index);
 
   TERCET_FIELDS(number, spec, first, whole_at, last, last_epoch, last_mac, last_anchor,
                 calendar_origin, is_copy, has_ended, bases, logs, upgrades, agreed)
@@ -74,11 +82,10 @@ std::vector<std::string> files_of_runs(std::span<const LogRun> runs);
 // What a catalog of format 4 lacks of a succession. See CatalogFile.
 struct SuccessionNotes {
   Roster roster;
-  Duration stopped_for{};  // While this archiver ran, by a clock that cannot be set.
-  GuestId stopped;         // The last of its guests whose stop a site has recorded.
-  // Of the runs that are only another archiver's word. To count them would count that one twice.
-  std::vector<ReplayPoint> borrowed_ends;
-  TERCET_FIELDS(roster, stopped_for, stopped, borrowed_ends)
+  Duration stopped_for{};           // While this archiver ran, by a clock that cannot be set.
+  GuestId stopped;                  // The last of its guests whose stop a site has recorded.
+  std::vector<ReplayPoint> unused;  // Format 5 has a field here.
+  TERCET_FIELDS(roster, stopped_for, stopped, unused)
 };
 
 struct Succession {
@@ -89,7 +96,10 @@ struct Succession {
   SuccessionNotes notes;
   Duration refused_for{};  // Its feed, for want of room. Its history must expire all the same.
 
-  bool has_open_entries() const;
+  Standing standing;  // As last recorded. See Catalog::standing_of().
+
+  // Requires: it has runs.
+  WallTime oldest_moment_kept(WallTime now) const;
   // Of its closed files and cold pages, without its modules.
   uint64_t bytes() const;
   uint64_t bytes_of_files() const;
@@ -123,6 +133,14 @@ struct AppendEntries {
   TERCET_FIELDS(succession, saved)
 };
 
+// In the journal, for an AppendEntries whose packed entries are that record of that file.
+struct FiledEntries {
+  AppendEntries appended;
+  std::string file;
+  uint64_t record = 0;
+  TERCET_FIELDS(appended, file, record)
+};
+
 struct AddBase {
   uint64_t run = 0;
   ReplayBase base;
@@ -153,7 +171,17 @@ struct AdoptRuns {
   TERCET_FIELDS(succession, generation, notes, unlisted_since, kept, runs)
 };
 
-// The folder has turned out to be an old one.
+// The other members of this archiver's set. See archiver/core/set_membership.h.
+struct SetPeers {
+  std::string set;
+  uint32_t size = 0;
+  std::vector<ArchiverAddress> peers;
+
+  bool operator==(const SetPeers&) const = default;
+  TERCET_FIELDS(set, size, peers)
+};
+
+// Only journals of format 5 have these two. The folder has turned out to be an old one.
 struct StopVouching {
   GuestId succession;
   TERCET_FIELDS(succession)
@@ -167,7 +195,8 @@ struct SkipBlocks {
 
 using CatalogChange =
     std::variant<BeginRun, AppendEntries, ReviseSpec, AddBase, AskSeal, StoredBlob, SiteRecords,
-                 EndRun, SetRoster, AdoptRuns, StopNotice, StopVouching, SkipBlocks>;
+                 EndRun, SetRoster, AdoptRuns, StopNotice, StopVouching, SkipBlocks, Standing,
+                 SetPeers, ClaimRegister, StoreRegister, FiledEntries>;
 
 // From a base, as far as the log and the modules go. Valid until the catalog changes.
 struct ReplayRange {
@@ -181,6 +210,7 @@ class Catalog {
   struct Printed {
     Bytes notes;  // May be empty.
     Bytes rest;
+    Bytes quorum;  // The peers and the standings. Empty in format 5.
   };
   static std::optional<Catalog> parse(const Printed& printed);
   // Requires: no run has open entries.
@@ -191,9 +221,13 @@ class Catalog {
   // For the copy in S3. The modules that those runs need are taken from `source`.
   void replace_runs(GuestId id, std::vector<LogRun> runs, const Catalog& source);
 
-  // Lists each run's open entries as a file, which the caller must write.
-  using Closing = std::vector<std::pair<std::string, std::vector<PackedEntries>>>;
-  Closing close_logs(const std::function<std::string()>& draw_name);
+  // The unfiled entries of a run, which the caller must append to that file.
+  using Filing = std::pair<std::string, std::vector<PackedEntries>>;
+  using DrawName = std::function<std::string()>;
+  // Of its last run, which must have open entries.
+  Filing file_entries(GuestId succession, const DrawName& draw_name);
+  // Of each run that has open entries. They are then listed as a closed file.
+  std::vector<Filing> close_logs(const DrawName& draw_name);
   void grow_older(Duration passed, const std::set<GuestId>& refused = {});
   // Drops what no restore within a guest's retention needs, and guests stopped for `keep_stopped`.
   // The calendar may be wrong, so whatever goes is old enough by grow_older() too.
@@ -203,9 +237,16 @@ class Catalog {
 
   const Succession* find(GuestId succession) const;
   const std::map<GuestId, Succession>& successions() const { return successions_; }
+  // With what its seal and its runs show. One that it has never heard of has an empty standing.
+  Standing standing_of(GuestId succession) const;
+  // Empty until it has met its set under format 6.
+  const std::optional<SetPeers>& peers() const { return peers_; }
+  // Of the set that it has been in. Zero if it does not know.
+  uint32_t set_size() const;
   const StoredBlob* find_blob(const std::string& hash) const;
   const std::map<std::string, StoredBlob>& blobs() const { return blobs_; }
   const std::map<std::string, SiteRecords>& sites() const { return sites_; }
+  const KeptRegister& kept_register() const { return register_; }
   // With whether each was stopped.
   std::map<GuestId, bool> unlisted_successions() const;
   std::vector<StoredBlob> modules_for(const Succession& succession) const;
@@ -231,6 +272,7 @@ class Catalog {
   void add_base(AddBase added);
   void adopt_runs(AdoptRuns adopted);
   void put_site(SiteRecords site);
+  void store_register(StoreRegister sent);
   std::set<GuestId> listed_successions() const;
   std::set<std::string> modules_in_use() const;
   std::set<GuestId> successions_with_recorded_stops() const;
@@ -238,8 +280,10 @@ class Catalog {
   void prune_blobs();
 
   std::map<GuestId, Succession> successions_;
+  std::optional<SetPeers> peers_;
   std::map<std::string, StoredBlob> blobs_;
-  std::map<std::string, SiteRecords> sites_;
+  std::map<std::string, SiteRecords> sites_;  // Until it has a register.
+  KeptRegister register_;
 };
 
 }  // namespace tercet::archive

@@ -10,13 +10,16 @@ Result<CatalogFile> parse_catalog_records(std::vector<Bytes> records) {
   while (records.size() < 2) records.emplace(records.begin());
   Decoder decoder{ByteView(records.back())};
   const auto last_block = decoder.take<uint64_t>();
-  std::optional<Catalog> catalog = Catalog::parse({records.front(), Bytes(decoder.rest())});
+  std::optional<Catalog> catalog = Catalog::parse(
+      {records.front(), Bytes(decoder.rest()), records.size() > 2 ? records[1] : Bytes()});
   if (!catalog) return fail("the catalog is of a later release");
   return CatalogFile{last_block, std::move(*catalog), is_of_format_4};
 }
 
 std::vector<Bytes> catalog_records(uint64_t last_block, const Catalog::Printed& printed) {
-  return {printed.notes, encode(last_block).append(printed.rest)};
+  std::vector<Bytes> records{printed.notes, encode(last_block).append(printed.rest)};
+  if (!printed.quorum.empty()) records.insert(records.begin() + 1, printed.quorum);
+  return records;
 }
 
 }  // namespace

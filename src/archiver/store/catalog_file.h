@@ -1,6 +1,7 @@
 // The file that names an archive's closed files. With those, it is a whole archive.
 //
 // Its first record has the SuccessionNotes. An archiver of format 4 reads and writes only the last.
+// From format 6 on, one between those has the peers and the standings.
 
 #pragma once
 

@@ -14,15 +14,17 @@ namespace tercet::api {
 // What waits for the archive: DeployRequest::archive.
 inline const std::vector<std::string> kArchiveModes = {"calls", "all"};
 // In the order of Hold.
-inline const std::vector<std::string> kHolds = {"none", "draining", "stopping", "review"};
+inline const std::vector<std::string> kHolds = {"none",   "draining",      "stopping",
+                                                "review", "possible-loss", "salvage"};
 
 struct ArchiveRestoreRequest {
   uint64_t succession = 0;  // From an ArchivedGuestView. Zero for the last guest of the name.
   bool replace = false;
   bool force = false;           // Only for the operator.
   std::optional<double> until;  // For a fork: in Unix time.
+  bool accept_loss = false;     // Of replies that the archive may lack.
 
-  TERCET_FIELDS(succession, replace, force, until)
+  TERCET_FIELDS(succession, replace, force, until, accept_loss)
 };
 
 // The steps of one `tercet stop --backup` name one `holder`, which the command draws.
@@ -43,8 +45,7 @@ struct StopRequest : HoldRequest {
 struct ArchivedGuestView {
   std::string name;
   uint64_t succession = 0;
-  bool was_superseded = false;
-  TERCET_FIELDS(name, succession, was_superseded)
+  TERCET_FIELDS(name, succession)
 };
 
 struct HeldCallView {
@@ -91,7 +92,8 @@ struct GuestArchiveView {
   std::vector<std::string> archivers;  // None if it is not archived.
   std::vector<std::string> behind;
   double lag_ms = 0;
-  TERCET_FIELDS(archivers, behind, lag_ms)
+  std::string wait;  // An ArchiveWaitCause, such as "seats_behind". Empty for none.
+  TERCET_FIELDS(archivers, behind, lag_ms, wait)
 };
 
 // Opens a refusal by verbs::kRestorable that is its verdict, and no failure to give one.

@@ -15,7 +15,7 @@ namespace {
 constexpr ByteView kMagic = "TercetBk";
 // A backup of format 2 is one of format 3 that lacks some optional parts.
 constexpr uint32_t kOldestBackupFormat = number_of(Format::kSecond);
-constexpr uint32_t kNewestFormat = number_of(Format::kFifth);
+constexpr uint32_t kNewestFormat = number_of(Format::kSixth);
 constexpr size_t kChecksumSize = 32;
 constexpr size_t kMaxSettingsSize = 512 << 10;
 
@@ -71,6 +71,7 @@ BackupFile BackupFile::of(const GuestSpec& spec, Bytes wasm, Bytes state) {
   settings.listen = spec.listen;
   settings.replicas = spec.asks_for_four_replicas.value ? kMostSeats : kSeats;
   settings.machine_code = spec.machine_code.value;
+  settings.shard = spec.shard.value;
   settings.protect = spec.protect;
   settings.archive = kArchiveModes[spec.archive.value.holds_replies ? 1 : 0];
   settings.retention_hours = spec.archive.value.retention / 1h;
@@ -78,6 +79,7 @@ BackupFile BackupFile::of(const GuestSpec& spec, Bytes wasm, Bytes state) {
   if (calls.open_calls != CallSettings::kUsualOpenCalls)
     settings.partners.open_calls = calls.open_calls;
   if (spec.calls.value.overlap) settings.partners.overlap = true;
+  if (!calls.feed.value.empty()) settings.partners.feed = calls.feed.value;
   if (calls.reply_timeout) settings.partners.reply_timeout_s = to_seconds(*calls.reply_timeout);
   Provenance provenance{spec.tenant, spec.caller_token_hash, calls.public_only};
   provenance.former_name = spec.name;
@@ -101,7 +103,7 @@ Result<BackupFile> BackupFile::parse(ByteView file) {
     return fail("it is of format {}, and this build reads {} to {}: use the build that wrote it",
                 format, kOldestBackupFormat, kNewestFormat);
   }
-  return unpack(decoder.rest(), std::max(static_cast<Format>(format), kOldestFormat))
+  return unpack(decoder.rest(), std::max(static_cast<Format>(format), kOldestLabel))
       .map_error([](const Error& error) { return Error{"it is malformed: " + error.message}; });
 }
 

@@ -27,8 +27,8 @@ struct BackupFile {
   DeployRequest settings;  // It names no tenant, and holds no caller's token:
   Provenance provenance;   // this stands for both.
   Bytes wasm;
-  Bytes state;                    // From Replica::export_state().
-  Format format = kOldestFormat;  // That its state needs.
+  Bytes state;                   // From Replica::export_state().
+  Format format = kOldestLabel;  // That its state needs.
 };
 
 }  // namespace tercet::api

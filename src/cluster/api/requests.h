@@ -60,10 +60,11 @@ struct PartnerChanges {
   std::vector<NamedSecret> secrets;
   std::vector<std::string> unset_secrets;
   std::optional<bool> overlap;
+  std::optional<std::string> feed;  // A URL, or empty for none.
 
   bool operator==(const PartnerChanges&) const = default;
   TERCET_FIELDS(open_calls, reply_timeout_s, client_certs, call_authorities, unset_client_certs,
-                unset_call_authorities, secrets, unset_secrets, overlap)
+                unset_call_authorities, secrets, unset_secrets, overlap, feed)
 };
 
 // A GuestSpec as its tenant writes it.
@@ -99,14 +100,15 @@ struct DeployRequest : Pacing {
   bool protect = false;
   std::string archive = "calls";  // Or "all".
   uint32_t retention_hours = 0;
-  bool continues = false;  // For a restore: the backup lacks no call, so none needs review.
+  bool continues = false;      // For a restore: the backup lacks no call, so none needs review.
+  std::optional<Shard> shard;  // Its headers are the `key_scope`.
 
   TERCET_FIELDS(name, tenant, restart_on_crash, listen, machine_code, env, on, gateway, replicas,
                 timing, release, tick_ms, delay_ms, grace_ms, deadline_ms, slip_burst,
                 slip_refill_ms, mips, memory_mib, rate_limit, key_limit, key_history,
                 key_lifetime_s, allowed_calls, idempotent_origins, partners, caller_token,
                 credential_headers, ignored_headers, key_scope, bandwidth_mib, data_mib, data_path,
-                host_name, protect, archive, retention_hours, continues)
+                host_name, protect, archive, retention_hours, continues, shard)
 };
 
 // What is left out stays as it is.
@@ -142,6 +144,16 @@ struct UpgradeRequest {
                 key_limit, key_history, key_lifetime_s, allowed_calls, idempotent_origins, partners,
                 caller_token, no_caller_token, credential_headers, ignored_headers, key_scope,
                 restart_on_crash, listen, force, discard_memory, done_at, time_limit_s)
+
+  // An upgrade that names none is a wish for a restart.
+  bool names_a_setting() const {
+    const UpgradeRequest bare{.id = id,
+                              .force = force,
+                              .discard_memory = discard_memory,
+                              .done_at = done_at,
+                              .time_limit_s = time_limit_s};
+    return fields() != bare.fields();
+  }
 };
 
 // Beside the members of a DeployRequest or an UpgradeRequest, in the same object.

@@ -8,6 +8,7 @@
 
 #include "cluster/api/archive.h"
 #include "common/base/fields.h"
+#include "common/spec/shard.h"
 #include "common/spec/slips.h"
 
 namespace tercet::api {
@@ -21,6 +22,7 @@ struct NodeView {
   std::string admin_url;
   uint8_t newest_format = 0;  // That its release knows.
   std::string zone;           // Empty if it has none.
+  std::string release;        // Empty before 0.4.0.
 };
 
 // On a host's disk, and served to nobody, because etcd does not list it or is older than it.
@@ -39,8 +41,8 @@ struct HostView : NodeView {
   std::vector<KeptReplicaView> kept;
   bool drained_by_roll = false;
 
-  TERCET_FIELDS(id, machine, zone, pid, state, admin_url, newest_format, address, data_dir, slots,
-                replicas, kept, drained_by_roll)
+  TERCET_FIELDS(id, machine, zone, pid, state, admin_url, release, newest_format, address, data_dir,
+                slots, replicas, kept, drained_by_roll)
 };
 
 struct GatewayView : NodeView {
@@ -48,7 +50,8 @@ struct GatewayView : NodeView {
   uint32_t guests = 0;
   std::string tenant;  // To which it is dedicated, if any.
 
-  TERCET_FIELDS(id, machine, zone, pid, state, admin_url, newest_format, url, guests, tenant)
+  TERCET_FIELDS(id, machine, zone, pid, state, admin_url, release, newest_format, url, guests,
+                tenant)
 };
 
 struct ArchiverView : NodeView {
@@ -56,16 +59,19 @@ struct ArchiverView : NodeView {
   std::string tenant;  // To which its set is dedicated, if any.
   uint64_t guests = 0;
   uint64_t bytes = 0;
-  bool refilling = false;  // It may lack a stopped guest that another of its set has.
+  bool refilling = false;  // It may lack a stopped guest, or history, that another of its set has.
+  uint32_t set_size = 0;
+  bool counts = true;                // It is up, and has heard its peers since it started.
+  std::vector<std::string> unheard;  // Those that it waits for.
 
-  TERCET_FIELDS(id, machine, zone, pid, state, admin_url, newest_format, set, tenant, guests, bytes,
-                refilling)
+  TERCET_FIELDS(id, machine, zone, pid, state, admin_url, release, newest_format, set, tenant,
+                guests, bytes, refilling, set_size, counts, unheard)
 };
 
 struct ControllerView : NodeView {
   bool leader = false;
 
-  TERCET_FIELDS(id, machine, zone, pid, state, admin_url, newest_format, leader)
+  TERCET_FIELDS(id, machine, zone, pid, state, admin_url, release, newest_format, leader)
 };
 
 struct ReplicaView {
@@ -105,14 +111,18 @@ struct TenantGuestView {
   bool slowed =
       false;  // Its work has taken longer than its clock says, so its speed is cut for now.
   bool awaits_review = false;
+  std::string hold = kHolds[0];
   std::vector<SecretView> secrets;
   std::vector<std::string> left_out;  // By the restore that this answers, as withdrawn since.
   std::string
       restored_from;     // Which guest and moment that brought back from the archive, in words.
   std::string instance;  // Tells it from other guests that have had its name, and says no more.
+  std::string feed;      // Its URL, or empty. UsageView says how that stands.
+  std::optional<Shard> shard;
 
   TERCET_FIELDS(name, tenant, url, host_name, state, reason, timing, release, module, revision,
-                upgrading, slowed, awaits_review, secrets, left_out, restored_from, instance)
+                upgrading, slowed, awaits_review, hold, secrets, left_out, restored_from, instance,
+                feed, shard)
 };
 
 // Where placement has had to yield in keeping tenants apart. All are empty if it has not.
@@ -158,8 +168,9 @@ struct GuestView : TenantGuestView {
   double debt_s = 0;                         // How long its slips will take to pay off.
   double one_host_bits = 0;                  // See LeakCount.
   double bits_owed = 0;
-  unsigned least_rung = 0;  // That those allow.
-  double deadline_ms = 0;   // On rung 0.
+  unsigned least_rung = 0;        // That those allow.
+  double deadline_ms = 0;         // On rung 0.
+  double deadline_needed_ms = 0;  // See GuestReport.
   unsigned rung = 0;
   unsigned slowdown = 0;                // How often its speed is cut by a sixth.
   bool suspended = false;               // A host has a later replica of it than etcd knows of.
@@ -178,6 +189,9 @@ struct GuestView : TenantGuestView {
   uint64_t crashes = 0;           // Those that cost only their request, in all epochs.
   uint8_t data_used_percent = 0;  // Of its --data-mib.
   bool store_full = false;        // Only the reserve is left.
+  std::string waiting;            // What its program is waiting for, and what to do about that.
+  uint64_t crashes_that_dropped_work = 0;  // These two are DroppedWork's.
+  uint64_t dropped_results = 0;
   GuestArchiveView archive;
 
   TERCET_FIELDS(name, id, tenant, url, host_name, state, reason, timing, release, module, revision,
@@ -187,8 +201,9 @@ struct GuestView : TenantGuestView {
                 slip_budget, debt_s, one_host_bits, deadline_ms, rung, slowdown, suspended,
                 stopping, bits_owed, least_rung, leak_bound, divergences, last_diverged, rebuilds,
                 longest_pause_ms, latencies, counted_for_ms, yields, format, clock_format, crashes,
-                data_used_percent, store_full, archive, awaits_review, secrets, left_out,
-                restored_from, instance)
+                data_used_percent, store_full, waiting, crashes_that_dropped_work, dropped_results,
+                archive, awaits_review, hold, secrets, left_out, restored_from, instance, feed,
+                deadline_needed_ms, shard)
 };
 
 // A tenant has as many shares of slips as it has lately run guests at once.

@@ -1,5 +1,5 @@
-// What a tenant may know of its own use of the cluster. docs/usage.md says why none of it tells of
-// a host.
+// What a tenant may know of its own use of the cluster. docs/guest-interface.md says why none of it
+// tells of a host.
 #pragma once
 
 #include <cstdint>
@@ -36,8 +36,10 @@ struct UsageSecondView {
   uint64_t client_errors = 0;  // Of those, the 4xx
   uint64_t server_errors = 0;  // and the 5xx.
   uint64_t instructions = 0;
+  uint64_t held = 0;  // Replies and calls that the schedule held beyond their deadline.
+  double longest_hold_ms = 0;
 
-  TERCET_FIELDS(answers, client_errors, server_errors, instructions)
+  TERCET_FIELDS(answers, client_errors, server_errors, instructions, held, longest_hold_ms)
 };
 
 struct CallCountView {
@@ -62,6 +64,19 @@ struct GuestScrapeTarget {
   TERCET_FIELDS(targets, labels)
 };
 
+// See FeedStatus.
+struct FeedView {
+  std::string state;
+  std::optional<double> behind_since;  // In seconds since 1970.
+  uint8_t backlog_percent = 0;
+  uint32_t failures = 0;
+  uint16_t last_status = 0;
+  uint64_t copied_keys = 0;
+  uint64_t gaps = 0;
+
+  TERCET_FIELDS(state, behind_since, backlog_percent, failures, last_status, copied_keys, gaps)
+};
+
 // The counts begin again when the guest changes gateway.
 struct UsageView {
   uint32_t mips = 0;
@@ -75,9 +90,15 @@ struct UsageView {
   uint8_t data_used_percent = 0;    // Of its --data-mib.
   bool store_full = false;          // Only the reserve is left.
   uint8_t key_fill_percent = 0;     // Of its room for idempotency keys that are no UUIDv7.
+  uint64_t held_replies = 0;
+  double held_replies_ms = 0;  // In all.
+  uint64_t held_calls = 0;
+  double held_calls_ms = 0;
+  std::optional<FeedView> feed;
 
   TERCET_FIELDS(mips, present_mips, instructions, answers, seconds, calls, call_results,
-                memory_used_percent, data_used_percent, store_full, key_fill_percent)
+                memory_used_percent, data_used_percent, store_full, key_fill_percent, held_replies,
+                held_replies_ms, held_calls, held_calls_ms, feed)
 };
 
 }  // namespace tercet::api

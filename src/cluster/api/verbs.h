@@ -82,6 +82,7 @@ constexpr ApiVerb<NoBody> kAcceptKeys{{"POST", "/v1/guests/*/accept-keys", kTena
 // Operating
 constexpr ApiVerb<MoveRequest, GuestView> kMove{{"POST", "/v1/guests/*/move"}};
 constexpr ApiVerb<NoBody> kForceRecovery{{"POST", "/v1/guests/*/recover"}};
+constexpr ApiVerb<NoBody> kSalvage{{"POST", "/v1/guests/*/salvage"}};
 constexpr ApiVerb<NoBody> kDrain{{"PUT", "/v1/hosts/*/drain"}};
 constexpr ApiVerb<NoBody> kDrainForRoll{{"PUT", "/v1/hosts/*/roll"}};
 constexpr ApiVerb<NoBody> kUndrain{{"DELETE", "/v1/hosts/*/drain"}};

@@ -5,6 +5,20 @@ namespace {
 
 int64_t nanoseconds(VirtualTime time) { return time.time_since_epoch().count(); }
 
+std::optional<FeedView> feed_view(const FeedStatus& feed) {
+  constexpr std::array kStates{"off", "current", "behind", "beginning", "copying", "damaged"};
+  if (feed.state == FeedStatus::State::kOff) return std::nullopt;
+  return FeedView{kStates.at(static_cast<size_t>(feed.state) % kStates.size()),
+                  feed.state == FeedStatus::State::kCurrent
+                      ? std::nullopt
+                      : std::optional(to_seconds(feed.behind_since.time_since_epoch())),
+                  feed.backlog_percent,
+                  feed.failures,
+                  feed.last_status,
+                  feed.copied_keys,
+                  feed.gaps};
+}
+
 }  // namespace
 
 std::string name_of(GuestState state) {
@@ -40,8 +54,15 @@ UsageView view(const Usage& usage) {
   shown.data_used_percent = usage.fill.data.used_percent;
   shown.store_full = usage.fill.data.store_is_full;
   shown.key_fill_percent = usage.fill.keys_percent;
-  for (const auto& [answers, client_errors, server_errors, instructions] : usage.seconds) {
-    shown.seconds.push_back({answers, client_errors, server_errors, instructions});
+  shown.feed = feed_view(usage.fill.feed);
+  shown.held_replies = usage.held_replies.count;
+  shown.held_replies_ms = to_milliseconds(usage.held_replies.total);
+  shown.held_calls = usage.held_calls.count;
+  shown.held_calls_ms = to_milliseconds(usage.held_calls.total);
+  for (const Usage::Second& second : usage.seconds) {
+    shown.seconds.push_back({second.answers, second.client_errors, second.server_errors,
+                             second.instructions, second.held,
+                             to_milliseconds(second.longest_hold)});
   }
   return shown;
 }

@@ -11,13 +11,12 @@ constexpr unsigned kMostUnansweredQuestions = 3;
 
 }  // namespace
 
-HealthWatch::HealthWatch(Loop& loop, Network& network, ArchiverAddress archiver, bool asks_for_room)
+HealthWatch::HealthWatch(Loop& loop, Network& network, ArchiverAddress archiver)
     : loop_(loop),
       network_(network),
       archiver_(std::move(archiver)),
-      timer_(loop.make_timer([this] { ask(); })),
-      asks_for_room_(asks_for_room) {
-  ask();
+      timer_(loop.make_timer([this] { ask(); })) {
+  timer_->set(loop.now());
 }
 
 void HealthWatch::ask() {
@@ -27,15 +26,17 @@ void HealthWatch::ask() {
     link_ = network_.connect(archiver_.address, the_node(Role::kArchiver, archiver_.id));
     link_->start({[this](const SharedBytes& answer) {
                     unanswered_ = 0;
-                    const auto health = decode<AskHealth::Answer>(answer);
-                    answer_ = health ? AskRoom::Answer{*health, UINT64_MAX}
-                                     : decode<AskRoom::Answer>(answer);
+                    const auto room = decode<AskRoom::Answer>(answer);
+                    answer_ =
+                        room ? AskMembership::Answer{*room} : decode<AskMembership::Answer>(answer);
+                    if (answer_ && (room || !answer_->counts))
+                      timer_->set(loop_.now() + kHealthRetry);
                   },
                   [this] { close(); }});
   }
   ++unanswered_;
-  ArchiverHello hello{archiver_.id, AskHealth{}};
-  if (asks_for_room_) hello.purpose = AskRoom{};
+  ArchiverHello hello{archiver_.id, AskRoom{}};
+  if (goes_by_quorum(format_)) hello.purpose = AskMembership{};
   link_->send(encode(hello));
 }
 

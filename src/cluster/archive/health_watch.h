@@ -11,12 +11,12 @@ namespace tercet::archive {
 
 class HealthWatch {
  public:
-  HealthWatch(Loop& loop, Network& network, ArchiverAddress archiver, bool asks_for_room);
+  HealthWatch(Loop& loop, Network& network, ArchiverAddress archiver);
 
-  // Requires: knows_all_messages(). Until then its room seems endless.
-  void ask_for_room() { asks_for_room_ = true; }
+  // The cluster's. Call it at once.
+  void set_format(Format format) { format_ = format; }
   // Empty unless it has answered lately.
-  const std::optional<AskRoom::Answer>& answer() const { return answer_; }
+  const std::optional<AskMembership::Answer>& answer() const { return answer_; }
 
  private:
   void ask();
@@ -28,8 +28,8 @@ class HealthWatch {
   const std::unique_ptr<Timer> timer_;
   std::unique_ptr<Link> link_;
   unsigned unanswered_ = 0;
-  bool asks_for_room_;
-  std::optional<AskRoom::Answer> answer_;
+  Format format_ = kOldestFormat;
+  std::optional<AskMembership::Answer> answer_;
 };
 
 }  // namespace tercet::archive

@@ -50,6 +50,8 @@ struct Context {
   std::function<void(const Address&, Store::Revision term)> on_leader = [](const auto&...) {};
   // The controllers' secret, with which they seal replica configs.
   Bytes seal_key;
+  // The controllers' --deadline, which holds for every guest that has none of its own.
+  std::optional<Duration> deadline;
   FormatRange formats = known_formats();
   // The cluster uses a format that this node does not know, so it must end.
   std::function<void(const Error&)> on_unfit = [](const Error&) {};

@@ -5,8 +5,8 @@
 
 #include "cluster/membership/record_checks.h"
 #include "cluster/records/keys.h"
-#include "common/base/format_rules.h"
 #include "common/model/secret.h"
+#include "common/model/shard_choice.h"
 
 namespace tercet::cluster {
 namespace {
@@ -34,9 +34,10 @@ GatewayAgent::GatewayAgent(Context context, GatewayRecord self, Handler handler)
       id_{self.id},
       handler_(std::move(handler)),
       env_keys_(context_.loop, [this](const EnvKeys& keys) { uplink_.send(keys); }),
-      mirror_(context_, keys::kRoutes,
-              [this](const std::vector<Store::Item>& changes) { follow(changes); }),
-      uplink_(context_, Uplink::identify(context_, Role::kGateway, keys::kGateways, self), mirror_,
+      directory_(context_, id_,
+                 [this](const std::vector<Store::Item>& changes) { follow(changes); }),
+      uplink_(context_, Uplink::identify(context_, Role::kGateway, keys::kGateways, self),
+              directory_,
               {.on_accept =
                    [this] {
                      report_filter_.forget();
@@ -76,8 +77,7 @@ void GatewayAgent::tell_saved(GuestId guest, const SavedMark& saved) {
 }
 
 void GatewayAgent::tell_unreached(std::vector<HostId> hosts) {
-  if (format_rules::reports_broken_paths(uplink_.cluster_format()))
-    uplink_.send(UnreachedHosts{std::move(hosts)});
+  uplink_.send(UnreachedHosts{std::move(hosts)});
 }
 
 void GatewayAgent::send_marks() {
@@ -95,13 +95,19 @@ void GatewayAgent::report_all() {
 }
 
 bool GatewayAgent::are_all_listed() const {
-  return mirror_.get(keys::kAllListed).value && !mirror_.get(keys::kRestoringSite).value &&
+  return directory_.has(keys::kAllListed) && !directory_.has(keys::kRestoringSite) &&
          unreadable_.empty();
 }
 
 GatewayAgent::Route GatewayAgent::find(std::string_view name) const {
   const auto found = guests_.find(name);
   return found == guests_.end() ? Route{} : route_of(found->second);
+}
+
+const GuestSpec* GatewayAgent::find_callee(std::string_view name) const {
+  auto found = guests_.find(name);
+  if (found == guests_.end()) found = find_shard_of(guests_, name, std::mem_fn(&GuestRecord::spec));
+  return found == guests_.end() ? nullptr : &found->second.spec;
 }
 
 GatewayAgent::Route GatewayAgent::find(GuestId guest) const {
@@ -113,7 +119,6 @@ GatewayAgent::Route GatewayAgent::route_of(const GuestRecord& guest) const {
   Route route{.spec = &guest.spec,
               .local = owned_.contains(guest.spec.id),
               .epoch = guest.assignment.epoch,
-              .format = guest.assignment.format,
               .version = guest.assignment.version};
   // A damaged one would make true repeats look like strangers'.
   if (is_a_secret_in_hex(guest.key_seed)) route.key_seed = guest.key_seed;
@@ -127,7 +132,7 @@ void GatewayAgent::follow(const std::vector<Store::Item>& changes) {
   std::set<std::string> followed;
   for (const Store::Item& item : changes) {
     if (item.key.starts_with(keys::kGuests) || item.key.starts_with(keys::kSpecs)) {
-      std::string name = item.key.substr(item.key.rfind('/') + 1);
+      std::string name = keys::last_part_of(item.key);
       if (followed.insert(name).second) follow_guest(rerouted.emplace_back(std::move(name)));
     } else if (item.key.starts_with(keys::kGateways)) {
       auto reading = context_.read<GatewayRecord>(item);
@@ -136,10 +141,10 @@ void GatewayAgent::follow(const std::vector<Store::Item>& changes) {
       const GatewayId id{item.key.substr(keys::kGateways.size())};
       relays_.erase(id);
       if (gateway) relays_.emplace(id, gateway->relay);
-    } else if (item.key == keys::kDeadline && handler_.set_cluster_deadline) {
+    } else if (item.key == keys::kDeadline && handler_.set_cluster_timing) {
       const auto record =
           context_.read<DeadlineRecord>(item).if_sound();  // Or the last one stands.
-      if (record) handler_.set_cluster_deadline(record->deadline);
+      if (record) handler_.set_cluster_timing(record->deadline, record->bystanders);
     }
   }
   if (handler_.on_routes) handler_.on_routes(rerouted);
@@ -147,16 +152,16 @@ void GatewayAgent::follow(const std::vector<Store::Item>& changes) {
 }
 
 void GatewayAgent::follow_guest(const std::string& name) {
-  Reading<GuestRecord> reading = read_guest(mirror_, name);
+  std::optional<Reading<GuestRecord>> reading = directory_.read_guest(name, uplink_.incarnation());
   unreadable_.erase(name);
-  if (reading.is_damaged()) {
-    // The guest goes on as it was. The watch may only have yet to bring its spec.
+  if (!reading || reading->is_damaged()) {
+    // The guest goes on as it was.
     if (!guests_.contains(name)) unreadable_.insert(name);
-    if (mirror_.get(keys::kGuests + name).modified > mirror_.revision()) return;
+    if (!reading) return;
     return context_.log(
-        fmt::format("{}: its record in etcd is ignored: {}", name, reading.damage()));
+        fmt::format("{}: its record in etcd is ignored: {}", name, reading->damage()));
   }
-  std::optional<GuestRecord> record = std::move(reading).if_sound();
+  std::optional<GuestRecord> record = std::move(*reading).if_sound();
   if (record && !drop_unsound_extras(record->assignment).empty()) {
     context_.log(fmt::format("{}: its learner or standby makes no sense, and is ignored", name));
   }
@@ -260,7 +265,7 @@ std::vector<Address> GatewayAgent::former_relays(GuestId guest) const {
   if (record == by_id_.end()) return {};
   const std::vector<GatewayId>& listed = record->second->assignment.takeover.former_gateways;
   std::set<GatewayId> former(listed.begin(), listed.end());
-  // A controller of format 4 lists none, and a rebuilt etcd has lost them.
+  // A rebuilt etcd has lost them.
   if (const auto seen = former_gateways_.find(guest); seen != former_gateways_.end())
     former.insert(seen->second.begin(), seen->second.end());
   former.erase(id_);

@@ -16,7 +16,7 @@
 #include <vector>
 
 #include "cluster/membership/context.h"
-#include "cluster/membership/mirror.h"
+#include "cluster/membership/directory_follower.h"
 #include "cluster/membership/report_filter.h"
 #include "cluster/membership/uplink.h"
 #include "cluster/records/env_key_ring.h"
@@ -33,7 +33,7 @@ class GatewayAgent {
     std::function<void(GuestId, Task drained)> quiesce;
     std::function<void(GuestId)> resume;
     std::function<std::vector<GuestReport>()> reports;
-    std::function<void(Duration)> set_cluster_deadline;
+    std::function<void(Duration, const std::vector<BystanderAddress>&)> set_cluster_timing;
     std::function<bool(const std::vector<Member>&)> reaches;  // Optional.
     // Optional. The routes are known, and these guests' records have changed, or some gateway's.
     std::function<void(const std::vector<std::string>& names)> on_routes;
@@ -45,8 +45,7 @@ class GatewayAgent {
     bool local = false;               // This process owns it.
     std::string_view owner_relay;     // Else its gateway's. Empty while it is between gateways.
     Epoch epoch;
-    Format format = kOldestFormat;  // These two are the assignment's.
-    uint64_t version = 0;
+    uint64_t version = 0;       // The assignment's, or an earlier one with the same spec.
     std::string_view key_seed;  // See GuestRecord::key_seed.
   };
 
@@ -62,12 +61,14 @@ class GatewayAgent {
   // Until knows_routes(), an unknown guest may yet exist.
   Route find(std::string_view name) const;
   Route find(GuestId guest) const;
+  // The guest of that name, or else some shard of the service.
+  const GuestSpec* find_callee(std::string_view name) const;
   // Of the other gateways that have had the guest last.
   std::vector<Address> former_relays(GuestId guest) const;
-  bool knows_routes() const { return mirror_.revision() != 0; }
+  bool knows_routes() const { return directory_.revision() != 0; }
   // If not, an unknown guest may be one that a rebuild has yet to bring back.
   bool are_all_listed() const;
-  Mirror& mirror() { return mirror_; }
+  DirectoryFollower& directory() { return directory_; }
   bool knows_other_gateways() const { return relays_.size() > relays_.count(id_); }
   // It knows the routes, and the leading controller can give it guests.
   bool ready() const { return knows_routes() && uplink_.accepted(); }
@@ -108,7 +109,7 @@ class GatewayAgent {
   const Context context_;
   const GatewayId id_;
   const Handler handler_;
-  std::map<std::string, GuestRecord, std::less<>> guests_;
+  std::map<std::string, GuestRecord, std::less<>> guests_;  // See DirectoryFollower::read_guest().
   std::set<std::string> unreadable_;  // Guests that etcd has, and `guests_` lacks.
   std::map<GuestId, const GuestRecord*> by_id_;
   std::map<GatewayId, Address> relays_;
@@ -119,7 +120,7 @@ class GatewayAgent {
   ReportFilter report_filter_;
   std::vector<GuestReport> unsent_;
   EnvKeyRing env_keys_;
-  Mirror mirror_;
+  DirectoryFollower directory_;
   Uplink uplink_;
   std::unique_ptr<Timer> report_timer_;
   SavedMarks marks_;  // Yet to be sent.

@@ -1,13 +1,10 @@
 #include "cluster/membership/host_modules.h"
 
-#include "common/base/format_rules.h"
 #include "common/base/hash.h"
 #include "common/base/overloaded.h"
 
 namespace tercet::cluster {
 namespace {
-
-constexpr format_rules::Rule reports_starvation{Format::kFifth};
 
 // An order lapses if it is neither repeated nor made use of for this long.
 constexpr Duration kModuleOrderLife = 5s;
@@ -31,17 +28,9 @@ HostModules::HostModules(const Context& context, Uplink& uplink, Shelf shelf,
 
 // The leader knows which hosts are up, so its answer is awaited at first. Seats can do without it.
 std::vector<ModuleSource> HostModules::locate(const std::string& hash, bool is_retry) {
-  const bool are_on_hosts =
-      format_rules::keeps_modules_on_hosts(uplink_.cluster_format()) || storing_.contains(hash);
-  if (are_on_hosts) uplink_.send(ModuleReport{hash, ModuleReport::State::kWanted});
+  uplink_.send(ModuleReport{hash, ModuleReport::State::kWanted});
   std::vector<ModuleSource> sources;
-  const auto is_from_etcd = [](const auto& entry) {
-    const auto& config = entry.second.config;
-    return config && !format_rules::keeps_modules_on_hosts(config->spec.format);
-  };
-  if (!are_on_hosts || (!uplink_.hears_leader() && std::ranges::any_of(placements_, is_from_etcd)))
-    sources.push_back({Role::kEtcd});
-  if (!uplink_.hears_leader() || (are_on_hosts && is_retry)) {
+  if (!uplink_.hears_leader() || is_retry) {
     for (const Member& peer : shelf_.peers(hash)) sources.push_back(ModuleSource::of(peer));
   }
   return sources;
@@ -59,7 +48,10 @@ void HostModules::on_order(const ModuleOrder& order) {
                         },
                         [&](const ModuleOrder::Take& take) { fetcher_.supply(hash, take.content); },
                         [&](const ModuleOrder::GiveTo& to) { allow(to.host, hash); },
-                        [&](const ModuleOrder::Drop&) { to_drop_.insert(hash); }},
+                        [&](const ModuleOrder::Drop&) {
+                          // It knows nothing of the guests that its successor has listed.
+                          if (!uplink_.is_leader_deposed()) to_drop_.insert(hash);
+                        }},
              order.action);
 }
 
@@ -79,15 +71,13 @@ void HostModules::store(const std::string& hash) {
 
 bool HostModules::may_drop(const std::string& hash) {
   if (storing_.contains(hash) || !uplink_.hears_leader()) return false;
-  if (to_drop_.erase(hash) > 0 || !format_rules::keeps_modules_on_hosts(uplink_.cluster_format()))
-    return true;
+  if (to_drop_.erase(hash) > 0) return true;
   uplink_.send(ModuleReport{hash, ModuleReport::State::kUnused});
   return false;
 }
 
 void HostModules::report_starved(const std::string& origin) {
-  if (reports_starvation(uplink_.cluster_format()))
-    uplink_.send(ModuleReport{origin, ModuleReport::State::kStarved});
+  uplink_.send(ModuleReport{origin, ModuleReport::State::kStarved});
 }
 
 void HostModules::allow(const HostId& host, const std::string& hash) {

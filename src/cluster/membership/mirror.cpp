@@ -25,7 +25,10 @@ void Mirror::refresh() {
     if (!std::exchange(has_failed_, !listing) && !listing) {
       context_.log(fmt::format("cannot list {}: {}", prefix_, listing.error().message));
     }
-    if (!listing) return retry_->set(context_.loop.now() + kListRetry);
+    if (!listing) {
+      broken_at_ = context_.loop.now();
+      return retry_->set(broken_at_ + kListRetry);
+    }
     if (!contradicts(*listing, seen)) {
       listed_at_ = asked;
       return adopt(*listing);
@@ -85,6 +88,7 @@ void Mirror::adopt(const Store::Listing& listing) {
   revision_ = std::max(revision_, listing.revision);
   // A new watch is a new connection, so one that has missed nothing is kept.
   if (watch_ && missed.empty()) return;
+  broken_at_ = context_.loop.now();
   watch_ = context_.store.watch(
       prefix_, revision_,
       {.on_changes = std::bind_front(&Mirror::follow, this), .on_broken = [this] {

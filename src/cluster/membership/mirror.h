@@ -11,7 +11,21 @@
 
 namespace tercet::cluster {
 
-class Mirror {
+// The part of etcd that holds a node's own work, as far as the leader has a say in following it.
+class Followed {
+ public:
+  virtual ~Followed() = default;
+
+  // Lists again. A watch can stall without breaking, so whoever doubts the copy calls this.
+  virtual void refresh() = 0;
+  // Takes records that are known to have been committed, ahead of the watch. Not deletions, which
+  // would leave nothing to tell the watch's older changes by.
+  virtual void foresee(std::vector<Store::Item> records) = 0;
+  // The copy has every change up to here, and what it has foreseen. Zero until the first listing.
+  virtual Store::Revision revision() const = 0;
+};
+
+class Mirror final : public Followed {
  public:
   // Whole revisions, unless foreseen. No key ever goes back. The first call, which may be empty,
   // comes from a linearizable read.
@@ -19,16 +33,15 @@ class Mirror {
 
   Mirror(const Context& context, std::string prefix, OnChanges on_changes);
 
-  // Lists again. A watch can stall without breaking, so whoever doubts the copy calls this.
-  void refresh();
-  // Takes records that are known to have been committed, ahead of the watch. Not deletions, which
-  // would leave nothing to tell the watch's older changes by.
-  void foresee(std::vector<Store::Item> records);
+  void refresh() override;
+  void foresee(std::vector<Store::Item> records) override;
+  Store::Revision revision() const override { return revision_; }
 
-  // The copy has every change up to here, and what it has foreseen. Zero until the first listing.
-  Store::Revision revision() const { return revision_; }
+  const std::string& prefix() const { return prefix_; }
   // When the last listing that it has taken was asked for.
   RealTime listed_at() const { return listed_at_; }
+  // Whether one watch has run since then, and no listing has failed.
+  bool is_unbroken_since(RealTime time) const { return watch_ && broken_at_ < time; }
   // With `modified` zero if there is no such key.
   Store::Item get(const std::string& key) const;
   // In key order.
@@ -48,6 +61,7 @@ class Mirror {
   Store::Revision revision_ = 0;
   Store::Revision foreseen_ = 0;
   RealTime listed_at_;
+  RealTime broken_at_;
   bool listing_ = false;
   bool has_failed_ = false;  // The last listing.
   std::unique_ptr<Store::Watch> watch_;

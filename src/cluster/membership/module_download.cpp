@@ -1,6 +1,5 @@
 #include "cluster/membership/module_download.h"
 
-#include "cluster/records/keys.h"
 #include "cluster/records/packed_module.h"
 #include "common/base/codec.h"
 #include "common/base/large_buffer.h"
@@ -20,7 +19,7 @@ ModuleDownload::ModuleDownload(const Context& context, ModuleSource source, std:
       tickets_(std::move(tickets)),
       handler_(std::move(handler)),
       silence_(context.loop.make_timer([this] { end(std::nullopt); })) {
-  if (source_.role != Role::kEtcd) connect();
+  connect();
   request_next();
 }
 
@@ -30,8 +29,8 @@ void ModuleDownload::connect() {
   link_ = context_.network.connect(source_.address, is_host || is_archiver
                                                         ? the_node(source_.role, source_.id)
                                                         : any_node(Role::kController));
-  link_->start({[this](SharedBytes chunk) { on_answer(chunks_.size(), std::move(chunk)); },
-                [this] { end(std::nullopt); }});
+  link_->start(
+      {[this](SharedBytes chunk) { on_chunk(std::move(chunk)); }, [this] { end(std::nullopt); }});
   if (is_archiver)
     return link_->send(encode(archive::ArchiverHello{source_.id, archive::ReadBlob{hash_}}));
   const protocol::SnapshotRequest for_modules{.at_least = protocol::kModuleChunks};
@@ -43,28 +42,18 @@ void ModuleDownload::request_next() {
   const uint32_t number = requested_++;
   // An archiver reads a whole state before it sends any of it.
   silence_->set(context_.loop.now() + kSilenceLimit * (source_.role == Role::kArchiver ? 2 : 1));
-  if (link_) return link_->send(encode(ModuleRequest{hash_, number, tickets_}));
-  context_.store.list(keys::chunk(hash_, number),
-                      lifetime_.guard([this, number](Result<Store::Listing> listing) {
-                        if (!listing || listing->items.size() != 1)
-                          return on_answer(number, std::nullopt);
-                        on_answer(number, SharedBytes(std::move(*listing->items.front().value)));
-                      }));
+  link_->send(encode(ModuleRequest{hash_, number, tickets_}));
 }
 
 // Most modules have one chunk. The rest of a large one is asked for several at a time, perhaps
 // beyond its end.
-void ModuleDownload::on_answer(size_t number, std::optional<SharedBytes> chunk) {
-  early_[number] = std::move(chunk);
-  while (const auto next = early_.extract(chunks_.size())) {
-    const std::optional<SharedBytes>& bytes = next.mapped();
-    // A broken host could send for ever. A larger state comes only from the leader.
-    const bool is_endless = source_.role == Role::kHost && bytes_received() > kUsualExportedState;
-    if (!bytes || bytes->size() > kChunkSize || is_endless) return end(std::nullopt);
-    chunks_.push_back(*bytes);
-    if (bytes->size() < kChunkSize) return verify();
-    handler_.on_chunk();
-  }
+void ModuleDownload::on_chunk(SharedBytes chunk) {
+  // A broken host could send for ever. A larger state comes only from the leader.
+  const bool is_endless = source_.role == Role::kHost && bytes_received() > kUsualExportedState;
+  if (chunk.size() > kChunkSize || is_endless) return end(std::nullopt);
+  chunks_.push_back(std::move(chunk));
+  if (chunks_.back().size() < kChunkSize) return verify();
+  handler_.on_chunk();
   while (requested_ < chunks_.size() + kChunksInFlight) request_next();
 }
 
@@ -77,14 +66,15 @@ void ModuleDownload::stop_reading() {
 void ModuleDownload::verify() {
   stop_reading();
   const bool had_a_copy = !chunks_.front().empty();
-  auto unpack = [hash = hash_, chunks = std::exchange(chunks_, std::vector<SharedBytes>(
-                                                                   chunks_.size() - 1))]() mutable {
+  auto join = [hash = hash_, chunks = std::exchange(
+                                 chunks_, std::vector<SharedBytes>(chunks_.size() - 1))]() mutable {
     Bytes whole;
     whole.reserve((chunks.size() - 1) * kChunkSize + chunks.back().size());
     for (SharedBytes& chunk : chunks) whole += std::exchange(chunk, {}).view();
-    return unpack_module({hash, SharedBytes(share_large(std::move(whole)))});
+    PackedModule file = hash_module(SharedBytes(share_large(std::move(whole))));
+    return file.hash == hash ? std::optional(std::move(file.stored)) : std::nullopt;
   };
-  offload(context_.loop, Lane::kBulk, std::move(unpack),
+  offload(context_.loop, Lane::kBulk, std::move(join),
           lifetime_.guard([this, had_a_copy](std::optional<SharedBytes> wasm) {
             if (!wasm && had_a_copy) {
               context_.log(fmt::format("module {} from {} does not match its hash", hash_,

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,11 +11,9 @@
 
 namespace tercet::cluster {
 
-// Small enough that neither sending a chunk nor committing it to etcd holds up a failover.
+// Small enough that sending a chunk does not hold up a failover. The last chunk is always short, if
+// need be empty: that is how a reader knows it.
 constexpr size_t kChunkSize = 256 << 10;
-
-// The last is always short, if need be empty: that is how a reader knows it.
-constexpr size_t count_chunks(size_t module_size) { return module_size / kChunkSize + 1; }
 
 class ModuleDownload {
  public:
@@ -37,7 +34,7 @@ class ModuleDownload {
  private:
   void connect();
   void request_next();
-  void on_answer(size_t number, std::optional<SharedBytes> chunk);
+  void on_chunk(SharedBytes chunk);
   void stop_reading();
   void verify();
   void end(std::optional<SharedBytes> wasm) const;
@@ -48,10 +45,9 @@ class ModuleDownload {
   const std::vector<Bytes> tickets_;
   const Handler handler_;
   const std::unique_ptr<Timer> silence_;
-  std::unique_ptr<Link> link_;  // Null if the source is etcd.
+  std::unique_ptr<Link> link_;
   uint32_t requested_ = 0;
   std::vector<SharedBytes> chunks_;
-  std::map<size_t, std::optional<SharedBytes>> early_;  // etcd answers in any order.
   Lifetime lifetime_;
 };
 

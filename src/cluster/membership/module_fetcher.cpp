@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/base/format_rules.h"
 #include "common/base/hash.h"
 #include "common/spec/spec.h"
 
@@ -18,12 +17,9 @@ constexpr Duration kLongestHeadStart = 1s;
 
 std::vector<ModuleSource> module_sources_of(const Assignment& assignment) {
   std::vector<ModuleSource> sources;
-  if (format_rules::keeps_modules_on_hosts(assignment.format)) {
-    for (const Member& member : assignment.members()) {
-      if (!member.is_vacated()) sources.push_back(ModuleSource::of(member));
-    }
+  for (const Member& member : assignment.members()) {
+    if (!member.is_vacated()) sources.push_back(ModuleSource::of(member));
   }
-  sources.push_back({Role::kEtcd});
   return sources;
 }
 

@@ -76,10 +76,23 @@ Result<> check_runnable(const GuestSpec& spec) {
   return check_rates(revision_of(spec));
 }
 
+Result<GuestRecord> join_spec(GuestRecord record, const Store::Item& stored_spec,
+                              GuestCheck check) {
+  std::optional<GuestSpec> spec = spec_named(record.spec_checksum, stored_spec.value);
+  if (!spec) return fail("{} does not hold the settings that it names", stored_spec.key);
+  record.spec = std::move(*spec);
+  TERCET_TRY(check(keys::last_part_of(stored_spec.key), record));
+  return record;
+}
+
+Result<> check_spec_of(const std::string& name, const GuestRecord& record) {
+  if (record.spec.name != name) return fail("it holds the settings of another guest");
+  return check_runnable(record.spec);
+}
+
 Result<> check_guest(const std::string& name, const GuestRecord& record) {
   const Assignment& assignment = record.assignment;
-  if (record.spec.name != name) return fail("it holds the settings of another guest");
-  TERCET_TRY(check_runnable(record.spec));
+  TERCET_TRY(check_spec_of(name, record));
   if (!record.spec.timing.can_have_seats(assignment.seats.size())) {
     return fail("it has {} seats, and needs {}", assignment.seats.size(),
                 record.spec.timing.seats());
@@ -98,14 +111,10 @@ Reading<GuestRecord> read_guest(const Mirror& mirror, const std::string& name) {
   const Store::Item item = mirror.get(keys::kGuests + name);
   const Store::Item stored_spec = mirror.get(keys::kSpecs + name);
   if (!item.value && !stored_spec.value) return {};
-  const auto join = [&](GuestRecord record) -> Result<GuestRecord> {
-    std::optional<GuestSpec> spec = spec_named(record.spec_checksum, stored_spec.value);
-    if (!spec) return fail("{} does not hold the settings that it names", stored_spec.key);
-    record.spec = std::move(*spec);
-    TERCET_TRY(check_guest(name, record));
-    return record;
-  };
   if (!item.value) return Reading<GuestRecord>(fail("it is gone, but its settings are there"));
+  const auto join = [&](GuestRecord record) {
+    return join_spec(std::move(record), stored_spec, check_guest);
+  };
   return Reading<GuestRecord>(parse_record<GuestRecord>(*item.value).and_then(join));
 }
 

@@ -15,8 +15,12 @@ namespace tercet::cluster {
 Result<> check_timing(const Timing& timing);
 // Its timing, and the limits of each revision that a replica may run.
 Result<> check_runnable(const GuestSpec& spec);
-// Its spec and its seats, for a record that is stored under `name`.
+// For a record that is stored under `name`: its spec alone, or its seats too.
+Result<> check_spec_of(const std::string& name, const GuestRecord& record);
 Result<> check_guest(const std::string& name, const GuestRecord& record);
+using GuestCheck = decltype(&check_guest);
+// See spec_named().
+Result<GuestRecord> join_spec(GuestRecord record, const Store::Item& stored_spec, GuestCheck check);
 // A guest's record with its spec. It is damaged if either is missing or fails check_guest().
 Reading<GuestRecord> read_guest(const Mirror& mirror, const std::string& name);
 

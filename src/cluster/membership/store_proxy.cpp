@@ -25,8 +25,6 @@ constexpr size_t kMaxProxyBacklog = 16 << 20;
 constexpr uint32_t kReadsPerSecond = 100;
 constexpr uint32_t kWritesPerSecond = 10;
 
-// A host's replica configs are read once for all the chunks of a module.
-constexpr Duration kModuleLease = 5s;
 constexpr Duration kComplaintGap = 1s;
 
 // A host that does not read is sent no more, and its link is closed when it next speaks.
@@ -207,9 +205,6 @@ void StoreProxy::take_turns() {
 
 void StoreProxy::carry_out(const HostRights& rights, const ListCall& call, const Answer& answer) {
   const std::string& prefix = call.prefix;
-  if (const auto module = keys::module_of_chunk(prefix)) {
-    return read_chunk(rights, prefix, *module, answer);
-  }
   const bool whole = rights.may_follow(prefix);
   if (!whole && !rights.may_read_key(prefix)) {
     return answer(refuse(rights.host(), "it may not read that"));
@@ -224,22 +219,6 @@ void StoreProxy::carry_out(const HostRights& rights, const ListCall& call, const
       std::erase_if(listing.items, [&](const Store::Item& item) { return item.key != prefix; });
     }
     answer(std::move(listing));
-  });
-}
-
-void StoreProxy::read_chunk(const HostRights& rights, const std::string& key,
-                            const std::string& module, const Answer& answer) {
-  const HostId& host = rights.host();
-  if (may_read(host, module)) return list(key, answer, answer);
-  if (!account_of(host).reads.take(context_.loop.now())) {
-    return answer(refuse(host, "it reads too often"));
-  }
-  list(rights.own_prefix(), answer, [this, host, key, module, answer](const Store::Listing& own) {
-    if (!modules_in(own).contains(module)) {
-      return answer(refuse(host, "none of its guests has that module"));
-    }
-    lend(host, module);
-    list(key, answer, answer);
   });
 }
 
@@ -267,19 +246,6 @@ void StoreProxy::list(const std::string& prefix, const Answer& answer,
         if (resting_.empty()) rest_->set(context_.loop.now() + kRestAfterFailure);
         resting_.push_back(std::bind_front(answer, CallFailure{got.error().message}));
       }));
-}
-
-void StoreProxy::lend(const HostId& host, const std::string& module) {
-  const RealTime now = context_.loop.now();
-  std::map<std::string, RealTime>& modules = account_of(host).modules;
-  std::erase_if(modules, [&](const auto& entry) { return entry.second <= now; });
-  modules[module] = now + kModuleLease;
-}
-
-bool StoreProxy::may_read(const HostId& host, const std::string& module) {
-  const std::map<std::string, RealTime>& modules = account_of(host).modules;
-  const auto found = modules.find(module);
-  return found != modules.end() && context_.loop.now() < found->second;
 }
 
 CallFailure StoreProxy::refuse(const HostId& host, const std::string& reason) {

@@ -47,7 +47,6 @@ class StoreProxy {
     std::deque<std::shared_ptr<Session>> sessions;  // Oldest first.
     TokenBucket reads;
     TokenBucket writes;
-    std::map<std::string, RealTime> modules;  // That it may read, and until when.
     RealTime next_complaint;
   };
   using Answer = std::function<void(FromProxy::Body)>;
@@ -72,13 +71,8 @@ class StoreProxy {
   void carry_out(const HostRights& rights, const ListCall& call, const Answer& answer);
   void carry_out(const HostRights& rights, const Store::Transaction& transaction,
                  const Answer& answer);
-  void read_chunk(const HostRights& rights, const std::string& key, const std::string& module,
-                  const Answer& answer);
   void list(const std::string& prefix, const Answer& answer,
             std::function<void(Store::Listing)> done);
-  // Lets the host read the module for a while, without another look at its guests.
-  void lend(const HostId& host, const std::string& module);
-  bool may_read(const HostId& host, const std::string& module);
   CallFailure refuse(const HostId& host, const std::string& reason);
 
   const Context context_;

@@ -127,16 +127,4 @@ Result<> HostRights::check_record(ByteView value) const {
   return certified_ ? check_claims(*record, *certified_) : Result<>();
 }
 
-std::set<std::string> modules_in(const Store::Listing& own) {
-  std::set<std::string> hashes;
-  for (const Store::Item& item : own.items) {
-    if (!item.key.ends_with(keys::kSpecSuffix)) continue;
-    const std::optional<GuestSpec> spec = decode<GuestSpec>(ByteView(*item.value));
-    if (!spec) continue;
-    for (std::string& hash : modules_of(*spec)) hashes.insert(std::move(hash));
-    if (!spec->origin.empty()) hashes.insert(spec->origin);
-  }
-  return hashes;
-}
-
 }  // namespace tercet::cluster

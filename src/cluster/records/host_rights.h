@@ -44,7 +44,4 @@ class HostRights {
   const std::string own_prefix_;
 };
 
-// The modules and backups that the guests in a listing of replica configs start from.
-std::set<std::string> modules_in(const Store::Listing& own);
-
 }  // namespace tercet::cluster

@@ -24,42 +24,30 @@ inline const std::string kHosts = kState + "hosts/";
 inline const std::string kControllers = kState + "controllers/";  // Every node follows this.
 inline const std::string kDrains = kState + "drains/";
 inline const std::string kArchivers = kState + "archivers/";
+// Until no archiver names that one as its peer. See archiver/core/set_membership.h.
+inline const std::string kForgottenArchivers = kState + "forgotten-archivers/";
 inline const std::string kSite = kState + "site";  // See cluster/membership/site_id.h.
-inline const std::string kRestoredSites = kState + "restored-sites/";
-// That site's guest has come back in this one, so an archiver that still lists it there is wrong.
-inline std::string taken_over(const std::string& site, GuestId succession) {
-  return fmt::format("{}{}/{}", kRestoredSites, site, succession);
-}
-// Another guest has had that one's name in this site.
-inline std::string superseded(const std::string& site, GuestId succession) {
-  return taken_over(site, succession) + "/superseded";
-}
-inline const std::string kFinalBackups = kState + "final-backups/";
-// Copies of each tenant's newest, which are LastingRecords. Then TENANT/STATE.
-inline const std::string kRecentBackups = kState + "recent-backups/";
 inline const std::string kRestores = kState + "restores/";
-inline const std::string kSetAside = kState + "set-aside/";
-inline const std::string kModules = kState + "modules/";
+// Up to format 3, etcd kept modules. One that still does is refused.
+inline const std::string kFormat3Modules = kState + "modules/";
 inline const std::string kKept = kState + "kept/";  // Each host writes its own.
-// Each controller and archiver writes its own of these two: see LineageMemory.
-inline const std::string kRemembered = kState + "remembered/";
-inline const std::string kRecalled = kState + "recalled/";
 inline const std::string kTenants = kState + "tenants/";
 inline const std::string kShares = kState + "shares/";
 inline const std::string kBooks = kState + "books/";
 inline const std::string kRevoked = kState + "revoked/";      // Every node follows this.
 inline const std::string kWithdrawn = kState + "withdrawn/";  // Then TENANT/NAME.
-inline const std::string kStopped = kState + "stopped/";
-inline std::string stops_of(const std::string& tenant) { return kStopped + tenant + "/"; }
-inline std::string stop(const std::string& tenant, GuestId guest) {
-  return fmt::format("{}{}", stops_of(tenant), guest);
-}
 inline const std::string kQuotas = kState + "quotas/";
 inline const std::string kHeldNames = kState + "held/";
+inline const std::string kSuccessions = kState + "successions/";
+inline std::string succession(GuestId id) { return fmt::format("{}{}", kSuccessions, id); }
+// See controller/state/register.h for these two.
+inline const std::string kRegister = kState + "register";
+inline const std::string kInRegister[] = {kTenants,   kQuotas,    kRevoked,
+                                          kWithdrawn, kHeldNames, kSuccessions};
 // While it is there, a host may bring a disk that this etcd does not know.
 inline const std::string kRebuilding = kState + "rebuilding";
 
-// Gateways follow this part of it.
+// The guests, and what a gateway must know to route requests to them.
 inline const std::string kRoutes = kState + "routes/";
 inline const std::string kLeader = kRoutes + "leader";
 inline const std::string kDeadline = kRoutes + "deadline";
@@ -71,6 +59,22 @@ inline const std::string kSpecs = kRoutes + "specs/";  // By the same names.
 inline const std::string kAllListed = kRoutes + "all-listed";
 // While it is there, guests of a lost site are still to come back. See SiteRestorer.
 inline const std::string kRestoringSite = kRoutes + "restoring-site";
+
+// Each gateway follows kGateways, and these two extracts of kRoutes: see
+// controller/state/directory_writer.h. The first has the same keys, but OwnerRecords under kGuests.
+inline const std::string kDirectory = kState + "directory/";
+inline std::string in_directory(const std::string& route) {
+  return kDirectory + route.substr(kRoutes.size());
+}
+inline const std::string kDirectoryIsWhole = kDirectory + "whole";
+// Then a gateway's id, a slash and a guest's name. It holds the guest's whole record.
+inline const std::string kOwned = "/tercet/owned/";
+inline std::string owned_by(const GatewayId& gateway) { return kOwned + gateway.value + "/"; }
+inline std::optional<GatewayId> gateway_of_owned(const std::string& key) {
+  if (!key.starts_with(kOwned)) return std::nullopt;
+  return GatewayId{key.substr(kOwned.size(), key.rfind('/') - kOwned.size())};
+}
+inline std::string last_part_of(const std::string& key) { return key.substr(key.rfind('/') + 1); }
 
 // Where each kind of node registers.
 inline const std::pair<Role, std::string> kRegisters[] = {
@@ -88,7 +92,7 @@ inline std::optional<HostId> host_of_replica_config(const std::string& key) {
 inline std::string replica_config(const HostId& host, GuestId guest) {
   return fmt::format("{}{}", replica_configs(host), guest);
 }
-inline GuestId guest_of_replica_config(const std::string& key) {
+inline GuestId id_at_end_of(const std::string& key) {
   return {std::strtoull(&key[key.rfind('/') + 1], nullptr, 10)};
 }
 inline bool is_replica_config(const std::string& key) { return std::isdigit(key.back()) != 0; }
@@ -102,17 +106,6 @@ inline std::string disk_id(const HostId& host) { return replica_configs(host) + 
 inline std::string vouched(const HostId& host) { return replica_configs(host) + "vouched"; }
 
 // Nobody follows these: they are read when needed.
-inline const std::string kChunks = "/tercet/chunks/";
-inline std::string chunk(const std::string& module, size_t number) {
-  return fmt::format("{}{}/{:04}", kChunks, module, number);
-}
-// Empty unless `key` is the whole key of one chunk.
-inline std::optional<std::string> module_of_chunk(const std::string& key) {
-  const size_t end = key.find('/', kChunks.size());
-  if (!key.starts_with(kChunks) || end == std::string::npos) return std::nullopt;
-  std::string module = key.substr(kChunks.size(), end - kChunks.size());
-  return key.size() == chunk(module, 0).size() ? std::optional(module) : std::nullopt;
-}
 inline std::string actions_of(const std::string& book) { return "/tercet/actions/" + book + "/"; }
 inline std::string page_of_book(const std::string& book, uint64_t page) {
   return fmt::format("{}{}/", actions_of(book), page);

@@ -1,4 +1,4 @@
-// What hosts and the leader say about modules, from format 4 on. The bytes go on links of their
+// What hosts and the leader say about modules. The bytes go on links of their
 // own: see module_server.h. A restored guest's origin counts as a module.
 #pragma once
 
@@ -11,9 +11,9 @@
 
 namespace tercet::cluster {
 
-// A node that may have a module: a host, the leading controller, or etcd.
+// A node that may have a module: a host, an archiver or the leading controller.
 struct ModuleSource {
-  Role role = Role::kEtcd;
+  Role role = Role::kController;
   std::string id;   // Of a host or an archiver.
   Address address;  // The leader leaves its own empty.
 

@@ -1,7 +1,6 @@
-// A module with its hash, as it is sent and stored. Only etcd, up to format 3, has it compressed.
+// A module with its hash, as it is sent and stored.
 #pragma once
 
-#include <optional>
 #include <string>
 
 #include "common/base/bytes.h"
@@ -9,16 +8,11 @@
 namespace tercet::cluster {
 
 struct PackedModule {
-  std::string hash;    // The SHA-256 of the file, in hex.
-  SharedBytes stored;  // A Zstandard frame, or else the file itself.
+  std::string hash;  // The SHA-256 of the file, in hex.
+  SharedBytes stored;
 };
 
-// All three take too long for a loop.
+// It takes too long for a loop.
 PackedModule hash_module(SharedBytes file);
-// Compresses it too. A backup's state, which may be far larger than any module, is
-// stored as it is.
-PackedModule pack_module(SharedBytes file);
-// Empty unless it has the hash that it should.
-std::optional<SharedBytes> unpack_module(const PackedModule& packed);
 
 }  // namespace tercet::cluster

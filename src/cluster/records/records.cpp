@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cctype>
 
+#include "cluster/records/format5_records.h"
+#include "cluster/records/register_records.h"
 #include "common/base/codec.h"
 #include "common/base/hash.h"
 #include "common/base/json.h"
@@ -65,25 +67,51 @@ TERCET_RECORD(ArchiverRecord)
 TERCET_RECORD(PulseRecord)
 TERCET_RECORD(FormatRecord)
 TERCET_RECORD(GuestRecord)
+TERCET_RECORD(OwnerRecord)
 TERCET_RECORD(PlacementRecord)
 TERCET_RECORD(KeptRecord)
-TERCET_RECORD(ModuleRecord)
-TERCET_RECORD(VersionedRecord)
+TERCET_RECORD(format5::VersionedRecord)
 TERCET_RECORD(TenantRecord)
-TERCET_RECORD(StoppedRecord)
+TERCET_RECORD(format5::StoppedRecord)
 TERCET_RECORD(SharesRecord)
 TERCET_RECORD(DeadlineRecord)
 TERCET_RECORD(BookRecord)
 TERCET_RECORD(ActionRecord)
 TERCET_RECORD(QuotaRecord)
 TERCET_RECORD(HeldNameRecord)
-TERCET_RECORD(FinalBackupRecord)
+TERCET_RECORD(format5::FinalBackupRecord)
 TERCET_RECORD(RestoreRecord)
+TERCET_RECORD(RegisterRecord)
+TERCET_RECORD(SuccessionRecord)
 #undef TERCET_RECORD
 
 std::optional<GuestSpec> spec_named(uint64_t spec_checksum, const std::optional<Bytes>& stored) {
   if (!stored || checksum(*stored) != spec_checksum) return std::nullopt;
   return decode<GuestSpec>(ByteView(*stored));
+}
+
+OwnerRecord OwnerRecord::of(const GuestRecord& guest) {
+  const Assignment& assignment = guest.assignment;
+  return {guest.spec_checksum, guest.key_seed,
+          assignment.gateway,  assignment.gateway_incarnation,
+          assignment.epoch,    assignment.takeover.awaits_last_gateway,
+          assignment.version};
+}
+
+bool OwnerRecord::describes(const GuestRecord& guest) const {
+  OwnerRecord other = of(guest);
+  other.version = version;
+  return other == *this;
+}
+
+GuestRecord OwnerRecord::as_guest() const {
+  return {.assignment = {.version = version,
+                         .epoch = epoch,
+                         .gateway = gateway,
+                         .gateway_incarnation = gateway_incarnation,
+                         .takeover = {.awaits_last_gateway = awaits_last_gateway}},
+          .key_seed = key_seed,
+          .spec_checksum = spec_checksum};
 }
 
 std::string GatewayRecord::host_name() const {

@@ -9,6 +9,7 @@
 #include "common/base/result.h"
 #include "common/model/action.h"
 #include "common/model/assignment.h"
+#include "common/model/bystander_address.h"
 #include "common/model/replica_config.h"
 #include "common/spec/quota.h"
 #include "common/spec/spec.h"
@@ -25,8 +26,9 @@ struct NodeRecord {
   WallTime started;          // Likewise.
   FormatRange formats;       // Likewise.
   std::string zone;          // Empty if it has none.
+  std::string release;       // Such as "0.4.0". Earlier releases leave it empty.
 
-  TERCET_FIELDS(id, machine, zone, pid, admin, incarnation, started, formats)
+  TERCET_FIELDS(id, machine, zone, pid, admin, incarnation, started, formats, release)
 };
 
 struct HostRecord : NodeRecord {
@@ -40,8 +42,8 @@ struct HostRecord : NodeRecord {
   std::optional<uint32_t> disk_mib;  // A budget, for cold pages.
   bool machine_code = false;
 
-  TERCET_FIELDS(id, machine, zone, pid, admin, incarnation, started, formats, address, data_dir,
-                slots, memory_mib, mips, cores, disk_mib, machine_code)
+  TERCET_FIELDS(id, machine, zone, pid, admin, incarnation, started, formats, release, address,
+                data_dir, slots, memory_mib, mips, cores, disk_mib, machine_code)
 };
 
 struct GatewayRecord : NodeRecord {
@@ -52,14 +54,18 @@ struct GatewayRecord : NodeRecord {
   // That of its URL, in lower case.
   std::string host_name() const;
   bool may_serve(const std::string& owner) const { return tenant.empty() || tenant == owner; }
-  TERCET_FIELDS(id, machine, zone, pid, admin, incarnation, started, formats, url, relay, tenant)
+  TERCET_FIELDS(id, machine, zone, pid, admin, incarnation, started, formats, release, url, relay,
+                tenant)
 };
 
 // The leader's is also kept under keys::kLeader.
 struct ControllerRecord : NodeRecord {
-  Address address;  // Of its link listener.
+  Address address;               // Of its link listener.
+  Address bystander;             // Where it answers roll calls. Empty if it does not.
+  bool has_shared_disk = false;  // Its answers wait for the disk that all hosts share.
 
-  TERCET_FIELDS(id, machine, zone, pid, admin, incarnation, started, formats, address)
+  TERCET_FIELDS(id, machine, zone, pid, admin, incarnation, started, formats, release, address,
+                bystander, has_shared_disk)
 };
 
 struct ArchiverRecord : NodeRecord {
@@ -68,12 +74,11 @@ struct ArchiverRecord : NodeRecord {
   uint32_t set_size = 1;
   std::string tenant;  // If not empty, its set is dedicated to this tenant's guests.
 
-  TERCET_FIELDS(id, machine, zone, pid, admin, incarnation, started, formats, address, set,
+  TERCET_FIELDS(id, machine, zone, pid, admin, incarnation, started, formats, release, address, set,
                 set_size, tenant)
 };
 
-// Written by a host while it keeps replicas that it does not serve, and by a controller or archiver
-// while it remembers later lineages than etcd has.
+// Written by a host while it keeps replicas that it does not serve.
 struct KeptRecord {
   static constexpr size_t kMaxReplicas = 512;  // Inside the store's limit on one transaction.
 
@@ -88,9 +93,10 @@ struct KeptRecord {
 struct PulseRecord {
   uint64_t leader = 0;  // Its incarnation.
   GuestId last_guest;
-  WallTime calendar;  // See controller/state/agreed_calendar.h. It is up to a second old.
+  WallTime calendar;          // See controller/state/agreed_calendar.h. It is up to a second old.
+  bool has_register = false;  // This leader has claimed it.
 
-  TERCET_FIELDS(leader, last_guest, calendar)
+  TERCET_FIELDS(leader, last_guest, calendar, has_register)
 };
 
 // Every node knows this format. It never falls.
@@ -134,15 +140,38 @@ struct GuestRecord {
   // The `tercet stop --backup` that holds it. Whatever else would make that backup stale clears
   // this, and the command's stop is then refused.
   std::string holder;
+  bool keys_went_to_disk = false;  // See GuestFill. Only a guest of format 6 reports that.
 
   TERCET_FIELDS(spec_checksum, assignment, rebuilds, rebuilds_before_epoch, chosen_gateway,
                 chosen_hosts, epoch_nonce, lineage, suspended, upgraded, upgrade_id, upgrade_nonces,
-                rebuilt_from, key_seed, holder)
+                rebuilt_from, key_seed, holder, keys_went_to_disk)
+};
+
+// What every gateway knows of a guest, beside its spec. No change of seats alters it.
+struct OwnerRecord {
+  uint64_t spec_checksum = 0;
+  std::string key_seed;
+  GatewayId gateway;
+  uint64_t gateway_incarnation = 0;
+  Epoch epoch;
+  bool awaits_last_gateway = false;
+  // The assignment's when this was written, and so at least that of the last change of the spec.
+  uint64_t version = 0;
+
+  static OwnerRecord of(const GuestRecord& guest);
+  // Whether it would be the same for that record, but for the version.
+  bool describes(const GuestRecord& guest) const;
+  // With no spec and no seats.
+  GuestRecord as_guest() const;
+
+  bool operator==(const OwnerRecord&) const = default;
+  TERCET_FIELDS(spec_checksum, key_seed, gateway, gateway_incarnation, epoch, awaits_last_gateway,
+                version)
 };
 
 struct ConfigRecord : ReplicaConfig {
   uint64_t spec_checksum = 0;  // See spec_named().
-  uint8_t log_format = 0;      // ReplicaConfig::format, from format 4 on.
+  uint8_t log_format = 0;      // ReplicaConfig::format.
 
   TERCET_FIELDS(spec_checksum, epoch, version, epoch_nonce, lineage, seats, suspended, seal,
                 log_format)
@@ -156,30 +185,6 @@ struct PlacementRecord {
   TERCET_FIELDS(config, tombstone)
 };
 
-// Written before the module's chunks, so that no chunk is ever unaccounted for.
-struct ModuleRecord {
-  uint64_t size = 0;
-  bool complete = false;
-  std::string tenant;  // Who answers for it while no guest uses it.
-
-  TERCET_FIELDS(size, complete, tenant)
-};
-
-// See cluster/membership/lasting_records.h.
-struct RecordVersion {
-  int64_t number = 0;    // Zero from an earlier release.
-  int64_t revision = 0;  // etcd had reached this when it was written.
-
-  TERCET_FIELDS(number, revision)
-};
-
-// Beside its own members, each such record has this one.
-struct VersionedRecord {
-  RecordVersion version;
-
-  TERCET_FIELDS(version)
-};
-
 // With no hash, the tenant's tokens are revoked.
 struct TenantRecord {
   std::string token_hash;
@@ -188,14 +193,6 @@ struct TenantRecord {
   std::vector<std::string> older_token_hashes;
 
   TERCET_FIELDS(token_hash, former_token_hash, older_token_hashes)
-};
-
-// See controller/state/recorded_stops.h.
-struct StoppedRecord {
-  uint64_t forced_recoveries = 0;
-  bool was_starting = false;  // It had taken no input when the stop began.
-
-  TERCET_FIELDS(forced_recoveries, was_starting)
 };
 
 struct BookRecord {
@@ -228,13 +225,14 @@ struct SharesRecord {
   TERCET_FIELDS(free, debt_for_draws)
 };
 
-// See controller/policy/deadline_policy.h.
+// See controller/reconcile/timing_keeper.h.
 struct DeadlineRecord {
   Duration deadline = Timing{}.deadline;
-  uint32_t samples = 0;  // At least so many have been taken, by any leader.
+  uint32_t samples = 0;  // Only a leader of the last release counts these.
+  std::vector<BystanderAddress> bystanders;
 
   bool operator==(const DeadlineRecord&) const = default;
-  TERCET_FIELDS(deadline, samples)
+  TERCET_FIELDS(deadline, samples, bystanders)
 };
 
 struct QuotaRecord : Quota {};
@@ -244,17 +242,6 @@ struct HeldNameRecord {
   std::string tenant;
 
   TERCET_FIELDS(tenant)
-};
-
-// See controller/state/final_backups.h.
-struct FinalBackupRecord {
-  std::string tenant;
-  std::string successor;  // Its name. Empty while there is none.
-  GuestId succession;     // Zero if that was of another cluster, or has gone on from the archive.
-  uint64_t generation = 0;
-  uint64_t number = 0;  // Among the tenant's.
-
-  TERCET_FIELDS(tenant, successor, succession, generation, number)
 };
 
 // A restore from the archive that can no longer be undone: see
@@ -268,8 +255,11 @@ struct RestoreRecord {
   GuestId original;      // The guest that has the name meanwhile, if any,
   Epoch fence;           // and the epoch in which it is held, if it is.
   int64_t begun_at = 0;  // The revision of etcd before the replay.
+  bool accepts_loss = false;
+  bool is_original_archived = false;  // To the end of its log.
 
-  TERCET_FIELDS(succession, generation, until, force, by, original, fence, begun_at)
+  TERCET_FIELDS(succession, generation, until, force, by, original, fence, begun_at, accepts_loss,
+                is_original_archived)
 };
 
 // Both exist for each record above. Parsing refuses a format that this program

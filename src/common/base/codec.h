@@ -6,6 +6,7 @@
 // never copies into a ByteView.
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <concepts>
 #include <cstdint>
@@ -41,15 +42,17 @@ void adopt_format(const T& record, std::optional<Format>& format) {
   if constexpr (requires { record.format_of_fields(); }) format = record.format_of_fields();
 }
 
+// Appending to a string costs more than encoding a number, so short fields are gathered here first.
+// `out` is complete only after flush().
 class Encoder {
  public:
   explicit Encoder(Bytes& out) : out_(out) {}
 
+  void flush() { out_.append(gathered_.data(), std::exchange(used_, 0)); }
+
   template <std::unsigned_integral T>
   void put(T number) {
-    uint64_t rest = number;
-    for (; rest >= 0x80; rest >>= 7) out_.push_back(static_cast<char>(rest | 0x80));
-    out_.push_back(static_cast<char>(rest));
+    put_varint(number);
   }
   template <std::signed_integral T>
   void put(T number) {
@@ -66,8 +69,13 @@ class Encoder {
   }
 
   void put(ByteView bytes) {
-    put(bytes.size());
-    out_.append(bytes);
+    put_varint(bytes.size());
+    if (bytes.size() <= gathered_.size() - used_) {
+      used_ += bytes.copy(gathered_.data() + used_, bytes.size());
+    } else {
+      flush();
+      out_.append(bytes);
+    }
   }
   void put(const SharedBytes& bytes) { put(bytes.view()); }
 
@@ -81,18 +89,11 @@ class Encoder {
     put(items.size());
     for (const T& item : items) put(item);
   }
-  // The same bytes, several times as fast. A savepoint has thousands of numbers.
+  // The same bytes, without a call for each. A savepoint has thousands of numbers.
   template <std::unsigned_integral T>
-  void put(const std::vector<T>& numbers) {
-    put(numbers.size());
-    const size_t before = out_.size();
-    out_.resize(before + numbers.size() * (8 * sizeof(T) / 7 + 1));
-    char* end = out_.data() + before;
-    for (uint64_t rest : numbers) {
-      for (; rest >= 0x80; rest >>= 7) *end++ = static_cast<char>(rest | 0x80);
-      *end++ = static_cast<char>(rest);
-    }
-    out_.resize(end - out_.data());
+  [[gnu::flatten]] void put(const std::vector<T>& numbers) {
+    put_varint(numbers.size());
+    for (const T number : numbers) put_varint(number);
   }
   template <class T>
   void put(const std::optional<T>& maybe) {
@@ -128,8 +129,21 @@ class Encoder {
   }
 
  private:
+  static constexpr size_t kLongestVarint = 10;
+
+  void put_varint(uint64_t number) {
+    if (used_ > gathered_.size() - kLongestVarint) [[unlikely]]
+      flush();
+    size_t end = used_;
+    for (; number >= 0x80; number >>= 7) gathered_[end++] = static_cast<char>(number | 0x80);
+    gathered_[end] = static_cast<char>(number);
+    used_ = end + 1;
+  }
+
   Bytes& out_;
   std::optional<Format> format_;
+  size_t used_ = 0;
+  std::array<char, 512> gathered_;
 };
 
 // After the first error, ok() stays false and whatever is read is meaningless but harmless.
@@ -178,7 +192,7 @@ class Decoder {
 
   void get(ByteView& bytes) {
     const size_t size = length();
-    bytes = in_.substr(0, size);
+    bytes = {in_.data(), size};
     in_.remove_prefix(size);
   }
   void get(Bytes& bytes) { bytes = take<ByteView>(); }
@@ -249,13 +263,22 @@ class Decoder {
     room_for_items_ -= weight;
     for (; left > 0 && ok_; --left) get(items.emplace_back());
   }
-  uint64_t varint() {
+  // Most numbers are lengths and flags, of one byte.
+  [[gnu::always_inline]] uint64_t varint() {
+    if (in_.empty() || static_cast<uint8_t>(in_.front()) >= 0x80) return long_varint();
+    const auto byte = static_cast<uint8_t>(in_.front());
+    in_.remove_prefix(1);
+    return byte;
+  }
+  [[gnu::noinline]] uint64_t long_varint() {
+    const ByteView in = in_;
     uint64_t number = 0;
-    for (int shift = 0; shift < 64 && !in_.empty(); shift += 7) {
-      const auto byte = static_cast<uint8_t>(in_.front());
-      in_.remove_prefix(1);
-      number |= uint64_t{byte & 0x7fu} << shift;
-      if (byte < 0x80) return number;
+    for (size_t at = 0; at < in.size() && 7 * at < 64; ++at) {
+      const auto byte = static_cast<uint8_t>(in[at]);
+      number |= uint64_t{byte & 0x7fu} << 7 * at;
+      if (byte >= 0x80) continue;
+      in_.remove_prefix(at + 1);
+      return number;
     }
     return reject();
   }
@@ -280,6 +303,7 @@ template <class... Ts>
 void encode_to(Bytes& out, const Ts&... values) {
   Encoder encoder(out);
   (encoder.put(values), ...);
+  encoder.flush();
 }
 
 template <class... Ts>

@@ -8,18 +8,6 @@
 
 namespace tercet {
 
-Bytes compress_quickly(ByteView bytes) {
-  constexpr int kWithoutEntropyCoding = -1;
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
-                                                                                  ZSTD_freeCCtx);
-  const size_t room = ZSTD_compressBound(bytes.size());
-  const auto frame = std::make_unique_for_overwrite<char[]>(room);
-  const size_t size = ZSTD_compressCCtx(context.get(), frame.get(), room, bytes.data(),
-                                        bytes.size(), kWithoutEntropyCoding);
-  TERCET_CHECK(!ZSTD_isError(size));
-  return {frame.get(), size};
-}
-
 Bytes compress(ByteView bytes) {
   constexpr int kFastestLevel = 1;
   const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),

@@ -6,8 +6,6 @@
 
 namespace tercet {
 
-// Several times as fast, and less thorough.
-Bytes compress_quickly(ByteView bytes);
 Bytes compress(ByteView bytes);
 bool is_compressed(ByteView bytes);
 // What the frame says that it holds. If it is damaged, more than anything can.

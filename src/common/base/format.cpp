@@ -8,7 +8,7 @@
 namespace tercet {
 
 FormatRange known_formats() {
-  return {number_of(kOldestFormat), number_of(Format::kFifth) - TERCET_FORMATS_UNKNOWN};
+  return {number_of(kOldestFormat), number_of(Format::kSixth) - TERCET_FORMATS_UNKNOWN};
 }
 
 }  // namespace tercet

@@ -11,17 +11,21 @@ namespace tercet {
 // As a field of a struct, it says how the fields after it are encoded, down to any depth. Decoding
 // refuses one that this program does not know.
 enum class Format : uint8_t {
-  // These two no longer run, but they still label data. A log's first entry is of kFirst, as are
+  // These four no longer run, but they still label data. A log's first entry is of kFirst, as are
   // reports on a log that has no other. A guest's settings keep the format of their deployment.
   kFirst = 1,
   kSecond,
   kThird,
   kFourth,
-  kFifth,  // format_rules.h lists what each added.
+  kFifth,
+  kSixth,  // format_rules.h lists what each added.
 };
 
 // The oldest in which a cluster and its replicas run.
-constexpr Format kOldestFormat = Format::kThird;
+constexpr Format kOldestFormat = Format::kFifth;
+// What a backup or a module needs if it uses nothing later. It stays as kOldestFormat rises, since
+// it tells which release or SDK made the thing.
+constexpr Format kOldestLabel = Format::kThird;
 
 // Plain numbers, since they may be those of a later release.
 struct FormatRange {
@@ -41,16 +45,11 @@ inline bool is_readable_format(uint8_t number) {
   return number >= number_of(Format::kFirst) && number <= known_formats().newest;
 }
 
-// Release 377a8be6 calls a cluster's format kFirst while its etcd is new, or is being rebuilt.
-constexpr uint8_t cluster_format_from(uint8_t number) {
-  return number == number_of(Format::kFirst) ? number_of(kOldestFormat) : number;
-}
-
 // Ends the error for a cluster or a disk of a format that no longer runs.
 constexpr const char* kMigrationStep =
-    "run the release 377a8be6 on every node first, until `tercet status --json` shows "
-    "format 3 for every guest and `tercet backup --all` has succeeded. See "
-    "docs/rolling-upgrades.md";
+    "run tercet-0.3.0 on every node first, until `tercet status --json` shows format 5 for every "
+    "guest and `tercet backup --all` has succeeded. Data of format 2 needs the release 377a8be6 "
+    "before that. See docs/rolling-upgrades.md";
 
 // A field that earlier formats lack. They leave it out, and read it as T{}.
 template <Format First, class T>

@@ -1,5 +1,7 @@
 #include "common/base/json.h"
 
+#include <simdjson.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
@@ -8,94 +10,120 @@
 namespace tercet::json {
 namespace {
 
-using Document = nlohmann::ordered_json;
-
 // Our own conversions recurse, so hostile text must not choose how deeply.
 constexpr size_t kMaxDepth = 32;
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
-// Builds a Value from the parser's events. The library's own tree would hide a repeated member, by
-// keeping only the last.
-class ValueBuilder final : public nlohmann::json_sax<nlohmann::json> {
+auto too_deep() { return fail("JSON is nested more than {} deep", kMaxDepth); }
+
+Result<> convert(simdjson::dom::element from, Value& into, size_t depth) {
+  if (simdjson::dom::array items; !from.get(items)) {
+    if (depth == kMaxDepth) return too_deep();
+    Array& array = into.held.emplace<Array>();
+    for (const auto item : items) TERCET_TRY(convert(item, array.emplace_back(), depth + 1));
+  } else if (simdjson::dom::object members; !from.get(members)) {
+    if (depth == kMaxDepth) return too_deep();
+    Object& object = into.held.emplace<Object>();
+    object.reserve(members.size());
+    for (const auto [name, member] : members)
+      TERCET_TRY(convert(member, object.emplace_back(name, Value{}).second, depth + 1));
+    std::ranges::sort(object, {}, &Object::value_type::first);
+    const auto twin = std::ranges::adjacent_find(object, {}, &Object::value_type::first);
+    if (twin != object.end()) return fail("the member \"{}\" is given twice", twin->first);
+  } else if (from.is_string()) {
+    into.held = std::string(from.get_string().value_unsafe());
+  } else if (from.is_bool()) {
+    into.held = from.get_bool().value_unsafe();
+  } else if (from.is_uint64()) {
+    into.held = from.get_uint64().value_unsafe();
+  } else if (from.is_int64()) {
+    into.held = from.get_int64().value_unsafe();
+  } else if (from.is_number()) {
+    into.held = from.get_double().value_unsafe();
+  }
+  return {};
+}
+
+// The library's own tree costs several times as much to build as to print. So it is given only what
+// takes skill: fractions, and strings that need escapes.
+class Printer {
  public:
-  Result<Value> take() { return std::move(result_); }
+  explicit Printer(bool indented) : indented_(indented) {}
 
-  bool null() override { return add({}); }
-  bool boolean(bool value) override { return add({value}); }
-  bool number_integer(int64_t value) override { return add({value}); }
-  bool number_unsigned(uint64_t value) override { return add({value}); }
-  bool number_float(double value, const std::string&) override { return add({value}); }
-  bool string(std::string& value) override { return add({std::move(value)}); }
-  bool binary(binary_t&) override { return false; }
-  bool start_array(size_t) override { return open({Array()}); }
-  bool end_array() override { return close(); }
-  bool start_object(size_t) override { return open({Object()}); }
-
-  bool key(std::string& name) override {
-    std::get<Object>(open_.back().held).emplace_back(std::move(name), Value{});
-    return true;
+  void print(const Value& value) {
+    std::visit(Overloaded{[&](std::monostate) { text_ += "null"; },
+                          [&](bool truth) { text_ += truth ? "true" : "false"; },
+                          [&](double real) { text_ += nlohmann::json(real).dump(); },
+                          [&](std::integral auto whole) { text_ += std::to_string(whole); },
+                          [&](const std::string& string) { print_string(string); },
+                          [&](const Array& array) { print_array(array); },
+                          [&](const Object& object) { print_object(object); }},
+               value.held);
   }
 
-  bool end_object() override {
-    auto& members = std::get<Object>(open_.back().held);
-    std::ranges::sort(members, {}, &Object::value_type::first);
-    const auto twin = std::ranges::adjacent_find(members, {}, &Object::value_type::first);
-    if (twin == members.end()) return close();
-    result_ = fail("the member \"{}\" is given twice", twin->first);
-    return false;
-  }
-
-  bool parse_error(size_t, const std::string&, const nlohmann::json::exception&) override {
-    result_ = fail("not valid JSON");
-    return false;
-  }
+  std::string take() { return std::move(text_); }
 
  private:
-  bool open(Value container) {
-    open_.push_back(std::move(container));
-    if (open_.size() <= kMaxDepth) return true;
-    result_ = fail("JSON is nested more than {} deep", kMaxDepth);
-    return false;
-  }
-
-  bool close() {
-    Value whole = std::move(open_.back());
-    open_.pop_back();
-    return add(std::move(whole));
-  }
-
-  bool add(Value value) {
-    if (open_.empty()) {
-      result_ = std::move(value);
-    } else if (auto* array = std::get_if<Array>(&open_.back().held)) {
-      array->push_back(std::move(value));
+  void print_string(const std::string& string) {
+    const auto is_plain = [](char c) { return c >= ' ' && c <= '~' && c != '"' && c != '\\'; };
+    if (std::ranges::all_of(string, is_plain)) {
+      text_.append(1, '"').append(string).append(1, '"');
     } else {
-      std::get<Object>(open_.back().held).back().second = std::move(value);
+      text_ +=
+          nlohmann::json(string).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
     }
-    return true;
   }
 
-  std::vector<Value> open_;  // The innermost is last.
-  Result<Value> result_;
-};
+  void print_array(const Array& array) {
+    open('[');
+    for (const Value& item : array) {
+      begin_item();
+      print(item);
+    }
+    close(']');
+  }
 
-Document to_document(const Value& value) {
-  return std::visit(Overloaded{
-                        [](std::monostate) { return Document(); },
-                        [](const Array& array) {
-                          Document document = Document::array();
-                          for (const Value& item : array) document.push_back(to_document(item));
-                          return document;
-                        },
-                        [](const Object& object) {
-                          Document document = Document::object();
-                          for (const auto& [name, member] : object)
-                            document[name] = to_document(member);
-                          return document;
-                        },
-                        [](const auto& scalar) { return Document(scalar); },
-                    },
-                    value.held);
-}
+  // Of two members with one name, the last stands.
+  void print_object(const Object& object) {
+    open('{');
+    for (auto next = object.begin(); next != object.end();) {
+      const auto& [name, member] = *next++;
+      if (std::ranges::find(next, object.end(), name, &Object::value_type::first) != object.end())
+        continue;
+      begin_item();
+      print_string(name);
+      text_ += indented_ ? ": " : ":";
+      print(member);
+    }
+    close('}');
+  }
+
+  bool is_just_opened() const { return text_.back() == '[' || text_.back() == '{'; }
+
+  void open(char bracket) {
+    text_ += bracket;
+    ++depth_;
+  }
+
+  void begin_item() {
+    if (!is_just_opened()) text_ += ',';
+    break_line();
+  }
+
+  void close(char bracket) {
+    --depth_;
+    if (!is_just_opened()) break_line();
+    text_ += bracket;
+  }
+
+  void break_line() {
+    if (indented_) text_.append(1, '\n').append(2 * depth_, ' ');
+  }
+
+  const bool indented_;
+  size_t depth_ = 0;
+  std::string text_;
+};
 
 }  // namespace
 
@@ -109,13 +137,22 @@ const Value* Value::find(std::string_view name) const {
 }
 
 Result<Value> parse_value(std::string_view text) {
-  ValueBuilder builder;
-  nlohmann::json::sax_parse(text, &builder);
-  return builder.take();
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  if (text.empty()) return fail("not valid JSON");
+  simdjson::dom::parser parser;
+  simdjson::dom::element root;
+  const simdjson::error_code error = parser.parse(text.data(), text.size()).get(root);
+  if (error == simdjson::DEPTH_ERROR) return too_deep();
+  if (error == simdjson::NUMBER_ERROR) return fail("not valid JSON, or a number is too large");
+  if (error != simdjson::SUCCESS) return fail("not valid JSON");
+  Value value;
+  return convert(root, value, 0).map([&] { return std::move(value); });
 }
 
 std::string print_value(const Value& value, bool indented) {
-  return to_document(value).dump(indented ? 2 : -1, ' ', false, Document::error_handler_t::replace);
+  Printer printer(indented);
+  printer.print(value);
+  return printer.take();
 }
 
 std::string_view detail::take_name(std::string_view& names) {

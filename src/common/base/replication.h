@@ -8,7 +8,7 @@ namespace tercet {
 
 // The voting replicas of a protected guest. No input is delivered while fewer vote.
 constexpr size_t kSeats = 3;
-// Some guests have one more, so that one host's failure changes nothing: see docs/standbys.md.
+// Some guests have one more, so that one host's failure changes nothing: see docs/placement.md.
 constexpr size_t kMostSeats = 4;
 // Of either number: enough to save an input, or to release an output.
 constexpr size_t kQuorum = 2;

@@ -80,7 +80,7 @@ struct ClientInput {
     encoder.put(key);
     encoder.put(request);
   }
-  void get_from(auto& decoder) {
+  [[gnu::flatten]] void get_from(auto& decoder) {
     decoder.get(key);
     caller.reset();
     made_at.reset();
@@ -177,24 +177,27 @@ struct Call {
   Duration timeout{};
   Request request;
   Digest key;               // Sent as the Idempotency-Key, unless the guest's headers have one.
-  bool is_webhook = false;  // The program is not given its result. From format 5 on.
+  bool is_webhook = false;  // Or a stored call: its result goes to the store. From format 5 on.
+  bool is_of_feed = false;  // It is then a webhook too, but no review lists it.
 
   TERCET_FIELDS(timeout, request, key)
 
-  // A call is always encoded alone, so its end shows whether the flag is there.
+  // A call is always encoded alone, so its end shows whether the flags are there.
   static constexpr bool kHasOwnEncoding = true;
   void put_into(auto& encoder) const {
     encoder.put(timeout);
     encoder.put(request);
     encoder.put(key);
     if (is_webhook) encoder.put(is_webhook);
+    if (is_of_feed) encoder.put(is_of_feed);
   }
   void get_from(auto& decoder) {
     decoder.get(timeout);
     decoder.get(request);
     decoder.get(key);
-    is_webhook = false;
+    is_webhook = is_of_feed = false;
     if (!decoder.at_end()) decoder.get(is_webhook);
+    if (!decoder.at_end()) decoder.get(is_of_feed);
   }
 };
 
@@ -239,7 +242,7 @@ struct Arrival {
   // More had come behind it when it was read. The kernel keeps only the newest time, so this
   // request came at some unknown moment before `time`.
   bool merged = false;
-  bool opens_connection = false;  // It is the first on an HTTP/1 connection.
+  bool opens_connection = false;  // It is the first on its connection.
   uint32_t request = 0;           // Tells it from the others that its connection has under way.
   uint64_t token = 0;  // Marks the callers' token that it came with. Zero if that is not known.
 };

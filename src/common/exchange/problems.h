@@ -44,18 +44,18 @@ constexpr Response kRecentKeyInDoubt = TERCET_PROBLEM(
     "tenant can end this with `tercet calls --accept-keys`.");
 constexpr Response kOtherRequest = TERCET_PROBLEM(
     422, "Unprocessable Content", "idempotency_error",
+    "The Idempotency-Key was used with another method, path or body, so this request was not "
+    "carried out now. The earlier one stands. If this was meant as its repeat, send the same bytes "
+    "(a form needs the same boundary), or look up its outcome: a new key could carry it out twice. "
+    "Only a different request needs a new key.");
+constexpr Response kOtherRequestInFormat5 = TERCET_PROBLEM(
+    422, "Unprocessable Content", "idempotency_error",
     "The Idempotency-Key was used with another method, path or body. Use a new key.");
 constexpr Response kOtherCaller = TERCET_PROBLEM(
     422, "Unprocessable Content", "idempotency_error",
     "The Idempotency-Key was used with other credentials or headers, so this request was not "
     "carried out now. If that use was yours, repeat it with the headers that it had, or look up "
     "its outcome: a new key could carry it out twice. If it was not yours, use a new key.");
-// Replicas of two releases vote on these bytes, so a text can change only with the format.
-constexpr Response kOtherCallerInFormat3 = TERCET_PROBLEM(
-    422, "Unprocessable Content", "idempotency_error",
-    "The Idempotency-Key was used with other credentials, so this request was not carried out now. "
-    "If that use was yours, repeat it with the credentials that it had, or look up its outcome: a "
-    "new key could carry it out twice. If it was not yours, use a new key.");
 constexpr Response kKeysFull = TERCET_PROBLEM(
     503, "Service Unavailable", "idempotency_error",
     "The guest has no room to remember another Idempotency-Key of this form, so this request was "
@@ -80,17 +80,24 @@ constexpr Response kHalted = TERCET_PROBLEM(503, "Service Unavailable", "api_err
                                             "request. It must be upgraded or deployed again.");
 
 inline bool is_tercets_refusal(const Response& response) {
-  static constexpr Response kRefusals[] = {
-      kKeyTooNew,       kTooManyRepeats, kKept,   kKeyTooOld,  kOtherRequest,
-      kOtherCaller,     kKeysFull,       kHalted, kKeyInDoubt, kOtherCallerInFormat3,
-      kRecentKeyInDoubt};
+  static constexpr Response kRefusals[] = {kKeyTooNew,
+                                           kTooManyRepeats,
+                                           kKept,
+                                           kKeyTooOld,
+                                           kOtherRequest,
+                                           kOtherCaller,
+                                           kKeysFull,
+                                           kHalted,
+                                           kKeyInDoubt,
+                                           kRecentKeyInDoubt,
+                                           kOtherRequestInFormat5};
   return std::ranges::count(kRefusals, response.body, &Response::body) > 0;
 }
 
 // Whether it is one of those that are not remembered under the request's key, and so never
 // replayed.
-inline bool is_refusal(const Response& response, Format format) {
-  return is_tercets_refusal(response) || says_nothing_was_done(response, format);
+inline bool is_refusal(const Response& response) {
+  return is_tercets_refusal(response) || says_nothing_was_done(response);
 }
 
 }  // namespace tercet::problem

@@ -1,9 +1,8 @@
 #include "common/exchange/retry_rules.h"
 
 #include <algorithm>
-#include <unordered_set>
+#include <array>
 
-#include "common/base/format_rules.h"
 #include "common/exchange/header_lines.h"
 #include "common/exchange/key_stamp.h"
 
@@ -60,32 +59,45 @@ constexpr ByteView kChangingLastWords[] = {
     // The client's address and software.
     "client-ip", "forwarded-for", "user-agent"};
 
-bool frees_key_in_format4(const Response& reply) {
-  const uint16_t status = reply.status;
-  if (status / 100 != 4 && status != 503) return false;
-  bool is_unapplied = status == 401 || status == 408 || status == 425 || status == 429;
-  bool has_no_store = false;
-  for (ByteView headers = reply.headers; !headers.empty();) {
-    const ByteView name = take_until(headers, ':');
-    ByteView value = take_until(headers, '\n');
-    is_unapplied |= is_named(name, "retry-after");
-    if (!is_named(name, "cache-control")) continue;
-    while (!value.empty()) has_no_store |= is_named(take_until(value, ','), "no-store");
+// A list of texts, to be asked about each header of each request. It knows from a length and a
+// last letter which few texts to compare.
+template <const auto& kTexts>
+class Vocabulary {
+ public:
+  constexpr Vocabulary() {
+    for (size_t at = 0; at < std::size(kTexts); ++at)
+      next_[at] = std::exchange(first_[bucket_of(kTexts[at])], at + 1);
   }
-  return is_unapplied && has_no_store;
-}
+  bool contains(ByteView text) const {
+    if (text.empty()) return false;
+    for (uint8_t number = first_[bucket_of(text)]; number != 0; number = next_[number - 1]) {
+      if (kTexts[number - 1] == text) return true;
+    }
+    return false;
+  }
+
+ private:
+  static_assert(std::size(kTexts) < 255);
+  static constexpr uint8_t bucket_of(ByteView text) { return 29 * text.size() + text.back(); }
+
+  // Chains of texts, by their numbers from 1.
+  std::array<uint8_t, 256> first_{};
+  std::array<uint8_t, std::size(kTexts)> next_{};
+};
 
 }  // namespace
 
 bool may_change_on_retry(ByteView name) {
-  static const std::unordered_set<ByteView> names(std::begin(kChangingNames),
-                                                  std::end(kChangingNames));
-  const auto begins_it = [&](ByteView prefix) { return name.starts_with(prefix); };
-  const auto ends_it = [&](ByteView words) {
-    return name == words || (name.ends_with(words) && name[name.size() - words.size() - 1] == '-');
-  };
-  return names.contains(name) || std::ranges::any_of(kChangingPrefixes, begins_it) ||
-         std::ranges::any_of(kChangingLastWords, ends_it);
+  static constexpr Vocabulary<kChangingNames> kNames;
+  static constexpr Vocabulary<kChangingLastWords> kLastWords;
+  if (name.empty()) return false;
+  if (kNames.contains(name) || kLastWords.contains(name)) return true;
+  for (size_t at = 0; at < name.size(); ++at) {
+    if (name[at] == '-' && kLastWords.contains(name.substr(at + 1))) return true;
+  }
+  return std::ranges::any_of(kChangingPrefixes, [&](ByteView prefix) {
+    return prefix.front() == name.front() && name.starts_with(prefix);
+  });
 }
 
 bool is_random_key(ByteView key) {
@@ -101,10 +113,8 @@ bool is_random_key(ByteView key) {
   return stamp_of({as_version7, kSize}) != kNoStamp;
 }
 
-bool says_nothing_was_done(const Response& reply, Format format) {
-  if (reply.status < 400 || !format_rules::frees_keys(format)) return false;
-  if (!format_rules::frees_keys_by_own_header(format)) return frees_key_in_format4(reply);
-  return has_true_header(reply.headers, kNothingDoneHeader);
+bool says_nothing_was_done(const Response& reply) {
+  return reply.status >= 400 && has_true_header(reply.headers, kNothingDoneHeader);
 }
 
 bool has_true_header(ByteView headers, ByteView wanted) {

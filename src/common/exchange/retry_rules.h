@@ -2,7 +2,6 @@
 // one needs a new format. docs/idempotency.md lists them for tenants.
 #pragma once
 
-#include "common/base/format.h"
 #include "common/exchange/exchange.h"
 
 namespace tercet {
@@ -25,10 +24,7 @@ bool has_true_header(ByteView headers, ByteView wanted);
 constexpr ByteView kNothingDoneHeader = "tercet-nothing-done";
 
 // Whether a reply frees its request's idempotency key, so that a retry reaches the guest: it is a
-// 4xx or 5xx with `Tercet-Nothing-Done: true`. `format` is that of the guest's log.
-//
-// In format 4 it has `Cache-Control: no-store` instead, and is a 401, 408, 425 or 429, or has
-// Retry-After with 503 or another 4xx.
-bool says_nothing_was_done(const Response& reply, Format format);
+// 4xx or 5xx with `Tercet-Nothing-Done: true`.
+bool says_nothing_was_done(const Response& reply);
 
 }  // namespace tercet

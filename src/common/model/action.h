@@ -1,4 +1,4 @@
-// The history of a cluster: who did what to it. See docs/history.md.
+// The history of a cluster: who did what to it. See docs/access.md.
 #pragma once
 
 #include <cstdint>

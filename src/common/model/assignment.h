@@ -83,10 +83,13 @@ struct Takeover {
   Duration longest_lag{};
   // The last gateway is stopping, and stays for the replies that it owes. See ClaimedReplies.
   bool is_last_gateway_leaving = false;
+  // The leader has followed etcd with no break since the guest last served. So the seats are its
+  // present ones, and not those of an old copy.
+  bool are_seats_current = false;
 
   bool operator==(const Takeover&) const = default;
   TERCET_FIELDS(is_excused, saved, is_clean, third_seat_wait, awaits_last_gateway, slips, slip_debt,
-                leak_debt, former_gateways, longest_lag, is_last_gateway_leaving)
+                leak_debt, former_gateways, longest_lag, is_last_gateway_leaving, are_seats_current)
 };
 
 inline void add_former_gateway(std::vector<GatewayId>& former, const GatewayId& gateway) {
@@ -133,7 +136,7 @@ struct Assignment {
   // also names one beside a standby.
   std::optional<Learner> reserve;
   std::vector<KnownToken> known_tokens;
-  std::vector<ArchiverAddress> archivers;  // None if the guest is not archived. From format 4.
+  std::vector<ArchiverAddress> archivers;  // None if the guest is not archived.
   // One of four seats, which is to go with no successor. There is no learner meanwhile.
   std::optional<HostId> retiring;
   // The seats that share a zone with another, zone by zone: see by_zone(). Those of one zone count
@@ -174,7 +177,7 @@ enum class ReplicaState : uint8_t {
   kCatchingUp,  // It is being brought up to date. However long that takes, leave it be.
   kStalled,     // It should be catching up, but gets nowhere. Another host would do better.
   kDown,        // Unreachable, or past the bound on the gap.
-  kStandingBy,  // It has caught up, and only runs along: a reserve, or a standby of format 3.
+  kStandingBy,  // It has caught up, and only runs along: a reserve.
 };
 
 struct ReplicaReport {
@@ -272,13 +275,16 @@ struct GuestReport {
   Since<Format::kThird, Bytes> unused;  // Format 3 has a field here.
   Since<Format::kFourth, ArchiveReport> archive;
   Since<Format::kFourth, LeakCount> leak;
+  Since<Format::kSixth, GuestWait> wait;
+  Since<Format::kSixth, DroppedWork> dropped;
+  Since<Format::kSixth, bool> keys_went_to_disk;  // See GuestFill.
 
   TERCET_FIELDS(format, guest, version, state, lifecycle, reason, halt_reason, replicas, standby,
                 snapshot_mib, wants_swap, slips, slip_debt, deadline, rung, slowdown, slowed_for,
                 unused_debt, deadline_needed, counters, is_restoring, has_snapshots, upgrade,
                 settled_upgrade, crashes, data_fill, has_saved_tokens, key_fill_percent, saved,
                 is_handed_over, upgraded_at, has_acknowledged, reserve, is_slow_to_repeat,
-                is_stranded, unused, archive, leak)
+                is_stranded, unused, archive, leak, wait, dropped, keys_went_to_disk)
 };
 
 }  // namespace tercet

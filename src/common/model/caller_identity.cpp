@@ -18,11 +18,15 @@ bool lists_header(const std::vector<std::string>& names, ByteView name) {
 
 // Calls `visit` with each header's name, in lower case, and its value.
 void for_each_header(ByteView headers, const auto& visit) {
-  thread_local Bytes name;
+  thread_local Bytes lowered;
   while (!headers.empty()) {
-    name = take_until(headers, ':');
-    std::ranges::transform(name, name.begin(), lower);
-    visit(ByteView(name), take_until(headers, '\n'));
+    ByteView name = take_until(headers, ':');
+    if (std::ranges::any_of(name, [](char letter) { return letter != lower(letter); })) {
+      lowered.resize(name.size());
+      std::ranges::transform(name, lowered.begin(), lower);
+      name = lowered;
+    }
+    visit(name, take_until(headers, '\n'));
   }
 }
 
@@ -61,9 +65,14 @@ class HeaderHasher {
 
   Bytes finish() {
     constexpr size_t kHashSize = 16;
-    std::ranges::stable_sort(lines_, {}, &Line::name);
+    if (lines_.size() > 1) std::ranges::stable_sort(lines_, {}, &Line::name);
     std::ranges::sort(cookies_);
-    return sha256(encode(lines_, cookies_)).erase(kHashSize);
+    thread_local Bytes encoded;
+    encoded.clear();
+    encode_to(encoded, lines_, cookies_);
+    Bytes hash = sha256(encoded);
+    hash.resize(kHashSize);
+    return hash;
   }
 
  private:

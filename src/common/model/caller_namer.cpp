@@ -1,6 +1,7 @@
 #include "common/model/caller_namer.h"
 
-#include "common/base/format_rules.h"
+#include <openssl/crypto.h>
+
 #include "common/exchange/header_lines.h"
 #include "common/model/caller_identity.h"
 #include "common/model/format3_checked_key.h"
@@ -8,22 +9,23 @@
 
 namespace tercet {
 
-void CallerNamer::name(const GuestSpec& spec, Format format, ByteView checked,
-                       ByteView sent_headers, ClientInput& input) {
-  if (input.key.empty()) return;
-  if (input.caller || format_rules::identifies_callers(format)) {
-    input.caller = identify_caller(spec, input.request.headers,
-                                   checked.empty() ? "" : sha256(checked), caller_);
-    if (input.caller->is_token_checked)
-      input.caller->format2_print = print_ = CheckedKey::print_of(spec, sent_headers);
-  } else if (!checked.empty()) {
-    input.key = caller_ =
-        CheckedKey::join(input.key, checked, CheckedKey::print_of(spec, sent_headers));
-  }
+std::optional<uint64_t> check_token(const GuestSpec& spec, ByteView digest) {
+  const std::string hash = to_hex(digest);
+  return find_mark(spec, [&](ByteView known) {
+    return hash.size() == known.size() &&
+           CRYPTO_memcmp(hash.data(), known.data(), hash.size()) == 0;
+  });
 }
 
-std::optional<uint64_t> CallerNamer::check_late(const GuestSpec& spec, Format format,
-                                                ClientInput& input) {
+void CallerNamer::name(const GuestSpec& spec, ByteView checked, ByteView sent_headers,
+                       ClientInput& input) {
+  if (input.key.empty()) return;
+  input.caller = identify_caller(spec, input.request.headers, checked, caller_);
+  if (input.caller->is_token_checked)
+    input.caller->format2_print = print_ = CheckedKey::print_of(spec, sent_headers);
+}
+
+std::optional<uint64_t> CallerNamer::check_late(const GuestSpec& spec, ClientInput& input) {
   using header_lines::is_named, header_lines::take_until;
   std::optional<ByteView> authorization;
   headers_.clear();
@@ -38,11 +40,10 @@ std::optional<uint64_t> CallerNamer::check_late(const GuestSpec& spec, Format fo
     }
   }
   if (!authorization || !is_named(take_until(*authorization, ' '), "bearer")) return std::nullopt;
-  const ByteView token = take_until(*authorization, '\n');
-  const std::string hash = to_hex(sha256(token));
-  if (std::ranges::count(caller_token_hashes(spec), hash) == 0) return std::nullopt;
-  name(spec, format, token, std::exchange(input.request.headers, headers_), input);
-  return mark_of_token(hash);
+  const Bytes digest = sha256(take_until(*authorization, '\n'));
+  const std::optional<uint64_t> mark = check_token(spec, digest);
+  if (mark) name(spec, digest, std::exchange(input.request.headers, headers_), input);
+  return mark;
 }
 
 }  // namespace tercet

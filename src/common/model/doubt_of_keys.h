@@ -3,17 +3,10 @@
 // a fork, from the archive or from a file, takes over what is left. No calendar has a say.
 #pragma once
 
-#include "common/base/format_rules.h"
 #include "common/exchange/key_stamp.h"
 #include "common/spec/spec.h"
 
 namespace tercet {
-
-namespace format_rules {
-// Archivers and final backups tell what is left, and gateways let the doubt of a fork with no
-// origins lie dormant.
-constexpr Rule hands_on_doubt{Format::kFifth};
-}  // namespace format_rules
 
 // Once the guest has lived for `measured`. It is negative while only UUIDv7s from fast clocks are
 // still in doubt, and empty after that.

@@ -42,6 +42,14 @@ class WordHash {
   size_t size_ = 1;
 };
 
+// Of up to eight bytes.
+uint64_t padded_word(ByteView bytes) {
+  uint64_t word = 0;
+  for (size_t at = 0; at < bytes.size(); ++at)
+    word |= uint64_t{static_cast<uint8_t>(bytes[at])} << 8 * at;
+  return word;
+}
+
 __uint128_t product(const char* pair, const uint64_t* key) {
   uint64_t words[2];
   std::memcpy(words, pair, sizeof words);
@@ -59,13 +67,16 @@ Fingerprinter::Fingerprinter(const Secret& secret) {
 inline __uint128_t Fingerprinter::compress(ByteView block) const {
   __uint128_t sum = 0;
   const uint64_t* key = keys_.nh.data();
-  for (; block.size() >= kPairSize; block.remove_prefix(kPairSize), key += 2) {
-    sum += product(block.data(), key);
-  }
+  const size_t pairs = block.size() / kPairSize;
+#pragma GCC unroll 4
+  for (size_t pair = 0; pair < pairs; ++pair)
+    sum += product(&block[pair * kPairSize], key + 2 * pair);
+  block.remove_prefix(pairs * kPairSize);
   if (block.empty()) return sum;
-  char padded[kPairSize] = {};
-  block.copy(padded, block.size());
-  return sum + product(padded, key);
+  // In registers: a copy of unknown length, read back as words, stalls for as long as all the rest.
+  const ByteView first = take_prefix(block, sizeof(uint64_t));
+  key += 2 * pairs;
+  return sum + __uint128_t{padded_word(first) + key[0]} * (padded_word(block) + key[1]);
 }
 
 uint64_t Fingerprinter::operator()(std::initializer_list<ByteView> texts) const {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "common/base/format_rules.h"
 #include "common/model/fingerprinter.h"
 #include "common/model/format3_credential_headers.h"
 
@@ -13,7 +12,7 @@ Bytes CheckedKey::print_of(const GuestSpec& spec, ByteView headers) {
   const Format first = spec.first_revision ? spec.first_revision->format : spec.format;
   // A backup of any format may have such records.
   const Bytes inherited = from_hex(spec.inherited_key_seed.value);
-  if (spec.origin.empty() ? format_rules::runs(first) : inherited.empty()) return {};
+  if (spec.origin.empty() ? first >= Format::kThird : inherited.empty()) return {};
 
   constexpr ByteView kName = "authorization";
   const auto is_same = [](char sent, char lower) { return (sent | 0x20) == lower; };

@@ -1,5 +1,5 @@
 // What a host's disk says of a guest, so that the guest can be found again when etcd is lost.
-// docs/rebuild.md says what follows from it.
+// docs/backups.md says what follows from it.
 #pragma once
 
 #include <optional>

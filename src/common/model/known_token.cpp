@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/base/format_rules.h"
 #include "common/model/format3_checked_key.h"
 
 namespace tercet {
@@ -50,14 +49,8 @@ void note_former_token(const GuestSpec& spec, const std::string& hash,
   note({.hash = hash, .was_in_force = true}, known);
 }
 
-void note_all_tokens(const std::vector<KnownToken>& others, std::vector<KnownToken>& known) {
-  for (const KnownToken& token : others) note(token, known);
-}
-
-Result<> check_room_for_token(const std::string& hash, const std::vector<KnownToken>& known,
-                              Format format) {
-  if (!format_rules::identifies_callers(format) || known.size() < KnownToken::kMost ||
-      hash.empty() || hash == kClosedToCallers ||
+Result<> check_room_for_token(const std::string& hash, const std::vector<KnownToken>& known) {
+  if (known.size() < KnownToken::kMost || hash.empty() || hash == kClosedToCallers ||
       std::ranges::count(known, hash, &KnownToken::hash) > 0) {
     return {};
   }

@@ -3,8 +3,8 @@
 // token, even one that came and went while no gateway worked. An assignment therefore lists them,
 // and its gateway logs them.
 //
-// From format 4 on that list is a queue: it is emptied once the log has it, and while it is full no
-// new token is taken. In format 3 it is never emptied, and drops its oldest.
+// That list is a queue: it is emptied once the log has it, and while it is full no new token is
+// taken.
 #pragma once
 
 #include <string>
@@ -37,11 +37,8 @@ void note_change_of_tokens(const GuestSpec& before, const GuestSpec& after,
 void note_former_token(const GuestSpec& spec, const std::string& hash,
                        std::vector<KnownToken>& known);
 // Refuses a token that would push another out of the queue. A guest can always be closed or opened.
-Result<> check_room_for_token(const std::string& hash, const std::vector<KnownToken>& known,
-                              Format format);
+Result<> check_room_for_token(const std::string& hash, const std::vector<KnownToken>& known);
 // The controller sees a token's text only when a tenant gives it, and stores none.
 void note_text_of_token(const GuestSpec& spec, ByteView text, std::vector<KnownToken>& known);
-// Requires: `others` were queued for a guest of the same succession.
-void note_all_tokens(const std::vector<KnownToken>& others, std::vector<KnownToken>& known);
 
 }  // namespace tercet

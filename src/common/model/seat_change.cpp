@@ -2,16 +2,13 @@
 
 #include <algorithm>
 
-#include "common/base/format_rules.h"
-
 namespace tercet {
 
 std::optional<SeatChange> pending_change(const Assignment& assignment) {
   if (const auto& learner = assignment.learner)
     return SeatChange{learner->replaces, learner->member};
   if (assignment.retiring) return SeatChange{.leaver = assignment.retiring};
-  if (assignment.standby && format_rules::has_fourth_seats(assignment.format))
-    return SeatChange{.joiner = assignment.standby->member};
+  if (assignment.standby) return SeatChange{.joiner = assignment.standby->member};
   if (assignment.next_zone_mates != assignment.zone_mates) return SeatChange{};
   return std::nullopt;
 }

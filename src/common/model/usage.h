@@ -1,11 +1,12 @@
 // What a guest's clients have been answered, and how far its clock has counted. It is for the
-// guest's tenant, so nothing may be added here that a host could sway: see docs/usage.md.
+// guest's tenant, so nothing may be added here that a host could sway: see docs/guest-interface.md.
 #pragma once
 
 #include <cstdint>
 #include <map>
 #include <vector>
 
+#include "common/base/time.h"
 #include "common/model/data_fill.h"
 
 namespace tercet {
@@ -21,6 +22,12 @@ struct Usage {
     uint32_t client_errors = 0;
     uint32_t server_errors = 0;
     uint64_t instructions = 0;
+    uint32_t held = 0;  // Replies and calls that the schedule held beyond their deadline.
+    Duration longest_hold{};
+  };
+  struct Holds {
+    uint64_t count = 0;
+    Duration total{};
   };
 
   uint32_t mips = 0;
@@ -31,6 +38,8 @@ struct Usage {
   uint64_t calls = 0;
   std::map<uint16_t, uint64_t> call_results;  // By status.
   GuestFill fill;
+  Holds held_replies;
+  Holds held_calls;
 };
 
 }  // namespace tercet

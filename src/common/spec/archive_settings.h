@@ -1,4 +1,4 @@
-// What a guest's spec, assignment and report say about the archive. See docs/archive.md.
+// What a guest's spec, assignment and report say about the archive. See docs/backups.md.
 
 #pragma once
 
@@ -6,7 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "common/base/fields.h"
+#include "common/base/format.h"
+#include "common/base/format_rules.h"
 #include "common/base/ids.h"
 #include "common/base/time.h"
 
@@ -42,7 +43,18 @@ enum class Hold : uint8_t {
   kDraining,  // `tercet stop --backup` lets its open work end,
   kStopping,  // and then holds its calls too, while the backup is made.
   kReview,    // A fork's calls have waited for its tenant ever since it began: see `tercet calls`.
+  kPossibleLoss,  // A continuation knows every call, but may lack its predecessor's last replies.
+  kSalvage,  // Its seats may be behind calls that were made, so it runs only to give a fork its
+             // state.
 };
+
+namespace format_rules {
+// Gateways know those after Hold::kReview.
+constexpr Rule knows_all_holds{Format::kSixth};
+}  // namespace format_rules
+
+// Such a hold waits for a user's word, and no command but that one ends or replaces it.
+constexpr bool awaits_user(Hold hold) { return hold >= Hold::kReview; }
 
 struct ArchiveSettings {
   // `--archive all`: replies and 202s wait for the archive as calls do, so that a lost site loses
@@ -70,10 +82,19 @@ struct ArchiveSettings {
   bool is_continuation() const { return restored_as == RestoredAs::kContinuation; }
   // It was restored with every call that its predecessor made.
   bool knows_its_past() const { return is_continuation() || restored_as == RestoredAs::kMove; }
-  bool holds_calls() const { return hold == Hold::kStopping || hold == Hold::kReview; }
+  bool holds_calls() const { return hold == Hold::kStopping || awaits_user(hold); }
 
   TERCET_FIELDS(holds_replies, retention, succession, generation, set, origin_source, restored_as,
                 hold, sent_in_review, doubts_keys_until)
+};
+
+// Why a guest takes no request, if its archive is the cause.
+enum class ArchiveWaitCause : uint8_t {
+  kNone,
+  kNoQuorum,      // Most of its archivers have yet to grant the epoch.
+  kSeatsBehind,   // The seats that have answered end before the archive does.
+  kUnknownGuest,  // Its log says that most archivers had it, and they do not.
+  kLag,           // The archive is too far behind.
 };
 
 struct ArchiveReport {
@@ -81,8 +102,9 @@ struct ArchiveReport {
   std::vector<std::string> behind;  // Archivers that cannot replay what was saved seconds ago.
   bool is_fenced = false;           // The guest has a continuation.
   Epoch later_epoch;  // Unless zero, an archiver refuses this epoch, as it knows that one.
+  Since<Format::kSixth, ArchiveWaitCause> wait;
 
-  TERCET_FIELDS(lag, behind, is_fenced, later_epoch)
+  TERCET_FIELDS(lag, behind, is_fenced, later_epoch, wait)
 };
 
 }  // namespace tercet

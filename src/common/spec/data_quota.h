@@ -18,16 +18,4 @@ constexpr uint32_t data_mib_in_memory(uint32_t data_mib) {
   return std::min(data_mib, kMaxDataMibInMemory);
 }
 
-// Likewise for --key-history: see guest/keys/cold_keys.h.
-constexpr uint32_t kMaxKeyHistoryInMemory = 50'000'000;
-constexpr uint32_t kMaxKeyHistory = 500'000'000;
-
-constexpr bool keeps_keys_on_disk(uint32_t key_history) {
-  return key_history > kMaxKeyHistoryInMemory;
-}
-
-constexpr uint32_t key_history_in_memory(uint32_t key_history) {
-  return std::min(key_history, kMaxKeyHistoryInMemory);
-}
-
 }  // namespace tercet

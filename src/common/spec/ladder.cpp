@@ -41,9 +41,8 @@ Rung rung_of_at_least(const Timing& timing, Duration wait) {
 }
 
 Duration grace_on(const Timing& timing, const LadderState& ladder) {
-  const Duration measured = timing.deadline_is_fixed ? 0ns : 2 * ladder.deadline;
   const Rung rung = ladder.has_long_grace.value ? top_rung(timing) : ladder.rung;
-  return std::max(timing.grace, measured) + wait_on(timing, rung);
+  return timing.grace + wait_on(timing, rung);
 }
 
 uint32_t slowed_mips(uint32_t mips, unsigned slowdown) {

@@ -5,18 +5,10 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 
 #include "common/spec/spec.h"
 
 namespace tercet {
-
-// The deadlines that a cluster chooses from. Each ends 1 to 5 ms after a tick of 8 ms, so that a
-// gateway is not writing one tick's replies just when it should be reading the next tick's
-// requests.
-constexpr std::array<Duration, 16> kDeadlines = {12ms, 13ms, 17ms, 19ms, 21ms, 25ms, 27ms, 29ms,
-                                                 33ms, 35ms, 37ms, 42ms, 45ms, 51ms, 60ms, 76ms};
-static_assert(Timing{}.deadline == kDeadlines.front());
 
 // What a guest makes in this much of a step leaves at that step's deadline. What it makes later in
 // the step leaves a tick after. So its own work can use up no more of a deadline than this.
@@ -59,7 +51,7 @@ struct LadderState {
   VirtualTime unused;                                // Format 3 has a field here.
   Duration deadline{};                               // On rung 0.
   Since<Format::kFourth, VirtualTime> leak_paid_at;  // See protocol::LeakMeter.
-  // Its outputs wait anyway, for a slip or for that debt. So a seat's grace is the top rung's.
+  // A seat's grace is the top rung's. Only a gateway of the last release leaves this out.
   Since<Format::kFourth, bool> has_long_grace;
 
   bool operator==(const LadderState&) const = default;
@@ -67,9 +59,7 @@ struct LadderState {
                 has_long_grace)
 };
 
-// How late a seat may be in logging a batch, and still propose its anchor. On machines whose
-// measured deadline is long that is twice the deadline, or each short stall would be two slips: a
-// late step, and a late median.
+// How late a seat may be in logging a batch, and still propose its anchor.
 Duration grace_on(const Timing& timing, const LadderState& ladder);
 
 }  // namespace tercet

@@ -49,11 +49,7 @@ LeakBound count_bound() {
       std::log2(1.0 * (1h / Timing{}.tick) * (kHalfBitsForRepeats.size() + 1) * kLeakQuestions);
   const double at_once = bits_told_for(kAtOnce);
   const double in_an_hour = bits_told_for(kAtOnce + kInAnHour) - at_once;
-  const double deadline = std::log2(kDeadlines.size());
-  const double early_choices =
-      std::ceil(std::log2(kBetweenChoicesOfDeadline / kFirstChoiceOfDeadline));
-  return {at_once + last_row + early_choices * deadline,
-          in_an_hour / to_seconds(1h) + deadline / to_seconds(kBetweenChoicesOfDeadline)};
+  return {at_once + last_row, in_an_hour / to_seconds(1h)};
 }
 
 }  // namespace
@@ -64,7 +60,7 @@ Rung rung_for_leak_debt(const Timing& timing, Duration debt, Duration needed) {
     return debt > time_to_pay_off(each.bits);
   });
   if (band == kDebtBands.rbegin()) return top_rung(timing);
-  const Duration least = band->least_wait - std::max(0ns, timing.deadline - kDeadlines.front());
+  const Duration least = band->least_wait - std::max(0ns, timing.deadline - Timing{}.deadline);
   const Duration wait = std::clamp(needed - timing.deadline, least, band->most_wait);
   return rung_of_at_least(timing, wait);
 }

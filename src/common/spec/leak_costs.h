@@ -16,11 +16,10 @@ namespace tercet {
 enum class LeakQuestion : uint8_t {
   kStep,        // Have they completed the step that is due?
   kSave,        // Have they logged the inputs whose 202s are due?
-  kMedian,      // Did they propose a batch's anchor?
   kCongestion,  // Are they within a second of the log's end?
   kLoad,        // Can they run the requests that are admitted?
 };
-constexpr size_t kLeakQuestions = 5;
+constexpr size_t kLeakQuestions = 4;
 
 constexpr Duration kToPayOffHalfABit = 40s;
 constexpr Duration time_to_pay_off(int bits) { return 2 * bits * kToPayOffHalfABit; }
@@ -33,10 +32,6 @@ constexpr int half_bits_for_position(uint64_t close_answers) {
 // For each further answer of one in a row. A long stall tells only on which rung it ended, so all
 // of its later tries cost 4 bits together. A longer row begins again with a position.
 inline constexpr std::array kHalfBitsForRepeats = {3, 2, 1, 1, 1, 0, 0, 0, 0, 0, 0, 0};
-// On top of either, if the answer also picks one of so many sizes: log2 of that, rounded up.
-constexpr int half_bits_for_sizes(uint64_t sizes) {
-  return static_cast<int>(std::bit_width(sizes * sizes - 1));
-}
 
 // A guest that owes over so many bits waits as long as its last charged try needed, but within
 // these limits. Only the last band matters to the bound. A late step costs about 12 bits, so the
@@ -62,13 +57,8 @@ constexpr Duration kLeakDebtWithAWait =
 constexpr Duration kMostLeakDebt = 2 * time_to_pay_off(kDebtBands.back().bits);
 
 // The lowest rung of a guest with this debt, whose steps have `needed` so long from their start.
-// What its deadline has over the shortest counts towards every least wait but the last.
+// What its deadline has over the default counts towards every least wait but the last.
 Rung rung_for_leak_debt(const Timing& timing, Duration debt, Duration needed);
-
-// One host may tip the median from which a cluster chooses its deadline. So it chooses only at
-// fixed ages: the first of these, and then whenever its age has doubled or the second has passed.
-constexpr Duration kFirstChoiceOfDeadline = 10s;
-constexpr Duration kBetweenChoicesOfDeadline = 400s;
 
 // The most that one host can tell a guest in a time t is `burst_bits + bits_per_second * t`, while
 // three seats vote and that host is under 2 s late. See docs/schedule.md.

@@ -8,9 +8,15 @@
 
 #include "common/base/format_rules.h"
 #include "common/spec/data_quota.h"
+#include "common/spec/key_room.h"
 #include "common/spec/spec.h"
 
 namespace tercet {
+
+// In bytes: a sixteenth of its memory, but room for the largest commit beside the largest value.
+inline size_t feed_backlog_of(const GuestSpec& spec) {
+  return std::clamp<size_t>(size_t{spec.memory_mib} << 16, 4 << 20, 64 << 20);
+}
 
 struct ReplicaMemory {
   // A slot of the index, at the lowest load that a growing hash table has.
@@ -29,6 +35,8 @@ struct ReplicaMemory {
   // For a key in cold pages, and for the last page of each of their partitions.
   static constexpr size_t kColdBytesPerKey = 14;
   static constexpr size_t kColdKeysSlack = 256 << 20;
+  // For each key of the room: the filters over those pages, and the lists of their sweep.
+  static constexpr double kColdIndexBytesPerKey = 1.25;
   // A backup's file is made in memory, so it holds no more of them than this.
   static constexpr size_t kMostExportedColdPages = size_t{4} << 30;
   // The core holds the inputs that wait, and a long pause leaves over 96 MiB of them.
@@ -39,7 +47,8 @@ struct ReplicaMemory {
     return (16 << 20) + (format_rules::allows_large_bodies(format) ? 64 << 10 : 0);
   }
 
-  explicit ReplicaMemory(const GuestSpec& spec)
+  // See GuestFill for `keys_went_to_disk`.
+  explicit ReplicaMemory(const GuestSpec& spec, bool keys_went_to_disk = false)
       : guest(size_t{spec.memory_mib} << 20),
         key_records(std::max(size_t{spec.key_limit} << 10, least_key_records(spec.format))),
         key_history(key_history_in_memory(spec.key_history) * kHistoryBytesPerKey),
@@ -47,11 +56,20 @@ struct ReplicaMemory {
                   key_history_in_memory(spec.key_history) * kHistoryIndexBytesPerKey),
         files(data_mib_in_memory(spec.data_mib) * kFilePagesPerMib),
         file_index(data_mib_in_memory(spec.data_mib) * kFileIndexPerMib),
-        cold_pages((keeps_data_on_disk(spec.data_mib) ? size_t{spec.data_mib} << 20 : 0) +
-                   (keeps_keys_on_disk(spec.key_history)
-                        ? spec.key_history * kColdBytesPerKey + kColdKeysSlack
-                        : 0)),
-        program(spec.program_size) {}
+        cold_pages(keeps_data_on_disk(spec.data_mib) ? size_t{spec.data_mib} << 20 : 0),
+        program(spec.program_size),
+        feed(spec.calls.value.feed.value.empty() ? 0 : 2 * feed_backlog_of(spec)) {
+    // One that starts on disk counts for 50 million in memory, which is more than it can take.
+    const bool starts_there = starts_with_keys_on_disk(spec.key_history);
+    if (starts_there || keys_went_to_disk)
+      cold_pages += key_room(spec.key_history) * kColdBytesPerKey + kColdKeysSlack;
+    if (!starts_there && keys_went_to_disk)
+      key_index += key_room(spec.key_history) * kColdIndexBytesPerKey;
+  }
+  // However it is used.
+  static ReplicaMemory at_most(const GuestSpec& spec) {
+    return ReplicaMemory(spec, may_keep_keys_on_disk(spec));
+  }
 
   // What it held before a request or an upgrade that may have to be undone.
   size_t undo() const { return guest + files; }
@@ -64,7 +82,7 @@ struct ReplicaMemory {
 
   uint32_t total_mib() const {
     const size_t bytes = guest + key_records + key_history + key_index + files + file_index +
-                         program + undo() + checkpoint() + kBuffers +
+                         program + feed + undo() + checkpoint() + kBuffers +
                          (cold_pages > 0 ? kColdCache : 0);
     return static_cast<uint32_t>(std::min<size_t>(((bytes - 1) >> 20) + 1, UINT32_MAX));
   }
@@ -80,12 +98,20 @@ struct ReplicaMemory {
   size_t file_index;
   size_t cold_pages;  // On its disk.
   size_t program;     // Counted for each replica, though those of one module on one host share it.
+  size_t feed;        // Its backlog, and a checkpoint's copy of that.
 };
 
 // In bytes, under its settings or those of the upgrade that has been ordered.
+inline size_t cold_pages_of(const GuestSpec& spec, bool keys_went_to_disk) {
+  const size_t now = ReplicaMemory(spec, keys_went_to_disk).cold_pages;
+  if (!spec.upgrade) return now;
+  return std::max(now,
+                  ReplicaMemory(revised(spec, spec.upgrade->to), keys_went_to_disk).cold_pages);
+}
+// However it is used.
 inline size_t most_cold_pages_of(const GuestSpec& spec) {
-  const size_t next = spec.upgrade ? ReplicaMemory(revised(spec, spec.upgrade->to)).cold_pages : 0;
-  return std::max(ReplicaMemory(spec).cold_pages, next);
+  const bool may_later = spec.upgrade && may_keep_keys_on_disk(revised(spec, spec.upgrade->to));
+  return cold_pages_of(spec, may_later || may_keep_keys_on_disk(spec));
 }
 
 }  // namespace tercet

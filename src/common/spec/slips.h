@@ -24,9 +24,9 @@ enum class SlipKind : uint8_t {
   kClockJump,    // The guest's clock skips time in which it had work.
   kOverflow,     // Too many outputs are held, and some are dropped.
   kUpgrade,      // It begins, once two hosts have loaded the module.
-  kOverrun,      // Only a gateway of the last release reports this,
-  kStraggler,    // and this.
-  kNewDeadline,  // The guest takes up the deadline that its cluster has measured.
+  kOverrun,      // Only a gateway of an earlier release reports this,
+  kStraggler,    // this,
+  kNewDeadline,  // and this.
   kOverload,     // A limit on its requests is cut to what its hosts can run, or lifted.
   kLateArchive,  // Calls wait for the archive, and so do replies if the guest asks for that.
 };
@@ -71,7 +71,7 @@ constexpr std::array kSlipTypes = {
     SlipType{SlipKind::kUpgrade, "upgrade", fixed_sizes<1>},
     SlipType{SlipKind::kOverrun, "overrun", fixed_sizes<1>},
     SlipType{SlipKind::kStraggler, "straggler", fixed_sizes<2>},
-    SlipType{SlipKind::kNewDeadline, "new-deadline", fixed_sizes<kDeadlines.size()>},
+    SlipType{SlipKind::kNewDeadline, "new-deadline", fixed_sizes<16>},
     SlipType{SlipKind::kOverload, "overload", fixed_sizes<kLifted + 1>},
     SlipType{SlipKind::kLateArchive, "late-archive", sizes_of_a_wait},
 };

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "common/base/format_rules.h"
+#include "common/base/hash.h"
 
 namespace tercet {
 namespace {
@@ -41,6 +42,10 @@ bool knows_upgrades_of(const GuestSpec& spec, const GuestSpec& other) {
   if (ended < last_ended_upgrade(other)) return false;
   return !other.upgrade || other.upgrade->to.number <= ended ||
          (spec.upgrade && spec.upgrade->is_same_order_as(*other.upgrade));
+}
+
+std::string instance_of(const GuestSpec& spec) {
+  return to_hex(sha256(fmt::format("instance {} {}", spec.id.value, spec.seed)).substr(0, 8));
 }
 
 bool has_raised_limits(const GuestSpec& spec) {

@@ -13,6 +13,7 @@
 #include "common/base/time.h"
 #include "common/spec/archive_settings.h"
 #include "common/spec/revision.h"
+#include "common/spec/shard.h"
 
 namespace tercet {
 
@@ -24,8 +25,8 @@ constexpr uint32_t kMachineCodeSpeedup = 2;
 
 constexpr size_t kMaxModuleSize = 64 << 20;
 
-// More than the backup of a guest with the default limits holds. A node has room for two of these,
-// or for one that is larger: see ReplicaMemory::largest_export().
+// More than the backup of a guest with the default limits holds, unless its keys have gone to disk.
+// A node has room for two of these, or for one that is larger: see ReplicaMemory::largest_export().
 constexpr size_t kUsualExportedState = 700 << 20;
 
 enum class TimingRule : uint8_t {
@@ -55,17 +56,14 @@ struct Timing {
   // earlier rule of release. It is off because every reply takes that much longer. Raise it if
   // medians are late on healthy hosts. See journal/tick-delay-and-grace.md.
   Duration delay = 0ms;
-  Duration grace = 25ms;  // How late a seat may be in logging, and still propose the anchor.
-  // From a step to its outputs' release: for the way down, the sync, the run and the way up. Unless
-  // an operator has fixed it, the guest only begins with this one, and then follows its cluster's.
+  // How late a seat may be in logging, and still propose the anchor. A schedule adds 2 s to that,
+  // but not to how long an offer stands.
+  Duration grace = 25ms;
+  // From a step to its outputs' release: for the way down, the sync, the run and the way up.
   Duration deadline = 12ms;
-  // `--deadline` gains a latency that never changes, which was not measured. It is off because a
-  // guess of 10 ms was missed on 0.4 to 15% of steps, where the budget allows 0.02%. Turn it on for
-  // a benchmark, or with a figure from `tercet deadline`. See
-  // journal/a-deadline-that-the-cluster-measures.md.
-  bool deadline_is_fixed = false;
-  uint32_t slip_burst = 64;    // How many slips a guest may owe and still let go of a rung,
-  Duration slip_refill = 20s;  // and how long each takes to pay off.
+  bool deadline_is_fixed = false;  // It was deployed with its own, and does not take its cluster's.
+  uint32_t slip_burst = 64;        // How many slips a guest may owe and still let go of a rung,
+  Duration slip_refill = 20s;      // and how long each takes to pay off.
 
   // The other rules are controls for measurement, and hide nothing.
   bool is_scheduled() const {
@@ -94,6 +92,7 @@ struct FormerOrigin {
 
 struct GuestSpec {
   static constexpr uint32_t kUsualBandwidthMib = 16;
+  static constexpr uint32_t kUsualKeyHistory = 5'000'000;
 
   // The cluster's, when the guest was deployed or last upgraded. It fixes its clock's costs.
   Format format = kOldestFormat;
@@ -118,7 +117,7 @@ struct GuestSpec {
   uint32_t rate_limit = 10'000;                 // Requests per second.
   uint32_t bandwidth_mib = kUsualBandwidthMib;  // A second, in and out each.
   uint32_t key_limit = 300'000;                 // How many idempotency keys keep their replies,
-  uint32_t key_history = 5'000'000;             // how many older ones are still recognised,
+  uint32_t key_history = kUsualKeyHistory;      // the room for older ones (see key_room.h),
   Duration key_lifetime = 24h;                  // and for how long both are.
   // Origins that it may call, each an OriginPattern. There are none by default, since a guest
   // could call a host's port and time the refusal. List the partners that it needs. There is no
@@ -189,6 +188,11 @@ struct GuestSpec {
   Since<Format::kFourth, CallSettings> calls;
   Since<Format::kFourth, std::vector<GuestSecret>> secrets;
   Since<Format::kFourth, Bytes> encrypted_secrets;  // In etcd, in place of `secrets`.
+  Since<Format::kSixth, std::optional<Shard>> shard;
+  // If not zero, its keys go to disk beyond this many. No command sets it, since the table then
+  // takes a page for each key. Tests do, to get there without millions of requests. See
+  // journal/random-keys-by-default.md.
+  Since<Format::kSixth, uint32_t> keys_in_memory;
 
   TERCET_FIELDS(format, id, name, tenant, module, program_size, env, seed, born, timing, slip_debt,
                 straggler_debt, leak_debt, mips, memory_mib, rate_limit, key_limit, key_history,
@@ -197,7 +201,7 @@ struct GuestSpec {
                 revision, first_revision, upgrade, retired, protect, origin, listen, machine_code,
                 former_calls, asks_for_four_replicas, inherited_key_seed, idempotent_origins,
                 idempotent_since, archive, encrypted_env, env_key, env_key_hash, calls, secrets,
-                encrypted_secrets)
+                encrypted_secrets, keys_in_memory, shard)
 };
 
 // The number of the last upgrade that is over: it took over, was undone, or was given up.
@@ -211,6 +215,9 @@ bool knows_upgrades_of(const GuestSpec& spec, const GuestSpec& other);
 inline GuestId succession_of(const GuestSpec& spec) {
   return spec.archive.value.generation == 0 ? spec.id : spec.archive.value.succession;
 }
+
+// What tells a tenant this guest from any other of its name, such as one that was restored from it.
+std::string instance_of(const GuestSpec& spec);
 
 // Its limits let it hold more than a guest with the default ones, and it can fill that at any
 // moment.

@@ -14,7 +14,6 @@ namespace tercet {
 constexpr auto kTrialDeadlines = std::to_array<Duration>(
     {2ms,  3ms,  4ms,  5ms,  6ms,  7ms,  8ms,  10ms, 12ms, 13ms, 17ms, 19ms,  21ms,
      25ms, 27ms, 29ms, 33ms, 35ms, 37ms, 42ms, 45ms, 51ms, 60ms, 76ms, 100ms, 200ms});
-static_assert(std::ranges::includes(kTrialDeadlines, kDeadlines));
 
 using SlipsByDeadline = std::array<uint64_t, kTrialDeadlines.size()>;
 

@@ -1,10 +1,9 @@
 #include "controller/commands/archive_restorer.h"
 
 #include "cluster/records/keys.h"
-#include "common/base/format_rules.h"
 #include "common/base/probe.h"
 #include "common/model/doubt_of_keys.h"
-#include "common/spec/replica_memory.h"
+#include "controller/commands/format5_set_aside.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -16,19 +15,17 @@ constexpr unsigned kFailuresBorne = 5;
 constexpr unsigned kFailuresToGoBack = 4;
 
 ArchiveRestore order_in(const std::string& name, const cluster::RestoreRecord& record) {
-  return {name, record.succession, /*replace=*/true, record.force, record.until, record.by};
+  return {name,         record.succession, /*replace=*/true,   record.force,
+          record.until, record.by,         record.accepts_loss};
+}
+
+Stopper::Held how_original_is_held(const cluster::RestoreRecord& record) {
+  if (record.is_original_archived) return Stopper::Held::kArchived;
+  return record.force ? Stopper::Held::kForced : Stopper::Held::kNoLog;
 }
 
 tl::unexpected<Refusal> was_overtaken(const std::string& name) {
   return refuse(Refusal::Kind::kUndone, "{} has been restored elsewhere meanwhile", name);
-}
-
-// Enough of its hosts have its state to give it to the others.
-bool has_taken_its_origin(const Guest& guest) {
-  return !guest.needs_origin() ||
-         (!guest.assignment().fresh &&
-          (guest.is(GuestState::kServing) || guest.is(GuestState::kHalted)) &&
-          !guest.report->is_restoring);
 }
 
 }  // namespace
@@ -53,7 +50,7 @@ ArchiveRestorer::ArchiveRestorer(const cluster::Context& context, const Parts& p
     }
     const Guest* original = parts.state.find(record->original);
     if (original && original->assignment().epoch == record->fence)
-      parts.stopper.hold_again(*original, record->force);
+      parts.stopper.hold_again(*original, how_original_is_held(*record));
     job.has_lapsed =
         original && !find_successor(job) && original->assignment().epoch != record->fence;
   }
@@ -63,7 +60,7 @@ ArchiveRestorer::ArchiveRestorer(const cluster::Context& context, const Parts& p
 void ArchiveRestorer::hold_for_damaged_record(const std::string& name) {
   const Guest* original = parts_.state.find(name);
   if (!original || original->assignment().gateway_incarnation != 0) return;
-  parts_.stopper.hold_again(*original, /*was_forced=*/false);
+  parts_.stopper.hold_again(*original, Stopper::Held::kNoLog);
   Job& job = jobs_[name];
   job.order.name = name;
   job.record = {.original = original->id()};
@@ -81,9 +78,7 @@ Outcome<> ArchiveRestorer::check(const ArchiveRestore& order) const {
        (!parts_.state.find(order.name) && !is_own(earlier->second.order.by.tenant))))
     return refuse(Refusal::Kind::kConflict, "{} is being restored already", order.name);
   if (parts_.archivers.all().empty())
-    return refuse(Refusal::Kind::kInvalid, "this cluster has no archivers: see docs/archive.md");
-  if (!format_rules::has_archive(parts_.state.format()))
-    return refuse(Refusal::Kind::kNotYet, "not every node has joined with this release: try again");
+    return refuse(Refusal::Kind::kInvalid, "this cluster has no archivers: see docs/backups.md");
   const auto quarantined = parts_.state.quarantined().find(order.name);
   const bool has_damaged_record = quarantined != parts_.state.quarantined().end();
   if (has_damaged_record && is_own(quarantined->second.spec.tenant))
@@ -99,6 +94,14 @@ Outcome<> ArchiveRestorer::check(const ArchiveRestore& order) const {
   if (has_damaged_record || (listed && !(order.replace && is_own(listed->tenant())))) {
     return refuse(Refusal::Kind::kConflict,
                   "a guest named {} exists: --replace puts the restored one in its place",
+                  order.name);
+  }
+  if (listed && !order.force && listed->has_cold_pages() &&
+      listed->assignment().archivers.size() == 1) {
+    return refuse(Refusal::Kind::kUndone,
+                  "{} is a large ledger with one archiver, which would have the only copy until "
+                  "its new hosts have fetched that. Add two archivers, or have the operator give "
+                  "--force",
                   order.name);
   }
   if (listed && order.until && listed->record.spec.protect) {
@@ -130,21 +133,8 @@ const Guest* ArchiveRestorer::find_successor(const Job& job) const {
   return is_it ? listed : nullptr;
 }
 
-void ArchiveRestorer::discard_needless_originals() {
-  std::vector<std::string> needless;
-  for (const auto& [name, original] : parts_.state.all_set_aside()) {
-    const Guest* listed = parts_.state.find(name);
-    const bool is_needed =
-        listed ? succession_of(listed->record.spec) == succession_of(original.spec) &&
-                     !has_taken_its_origin(*listed)
-               : parts_.state.quarantined().contains(name);
-    if (!is_needed) needless.push_back(name);
-  }
-  for (const std::string& name : needless) parts_.state.discard_set_aside(name);
-}
-
 void ArchiveRestorer::tick() {
-  discard_needless_originals();
+  format5::end_finished_restores(parts_.mirror, parts_.state, parts_.chain);
   for (auto next = jobs_.begin(); next != jobs_.end();) {
     if (Job& job = next++->second; !job.attempt) carry_on(job);
   }
@@ -155,7 +145,7 @@ void ArchiveRestorer::carry_on(Job& job) {
   const RealTime now = context_.loop.now();
   const Guest* listed = parts_.state.find(job.order.name);
   if (const Guest* successor = find_successor(job)) {
-    if (has_taken_its_origin(*successor)) {
+    if (successor->has_taken_its_origin()) {
       if (!job.done) end(job, GuestStatus{});
       return;
     }
@@ -167,13 +157,14 @@ void ArchiveRestorer::carry_on(Job& job) {
       const size_t sources = successor->assignment().archivers.size();
       const bool was_the_last =
           !job.failed_sources.insert(source->id).second || job.failed_sources.size() >= sources;
-      if (was_the_last && find_undoable(job))
-        return undo(job, "its hosts get no pages from any archiver");
       if (was_the_last) job.failed_sources.clear();
       if (sources > 1) job.next_attempt = now;
     }
   } else if ((listed ? listed->id() : GuestId{}) != job.record->original) {
     return end(job, was_stopped_meanwhile(job.order.name));
+  } else if (const auto* record = parts_.successions.find(job.record->succession);
+             record && record->generation >= job.record->generation) {
+    return end(job, was_overtaken(job.order.name));  // Its record is from an old copy of etcd.
   }
   if (now < job.next_attempt) return;
   TERCET_PROBE("controller: took a recorded restore up again");
@@ -215,26 +206,20 @@ void ArchiveRestorer::begin(Job& job) {
     job.original = listed->id();
     job.order.succession = succession_of(listed->record.spec);
     const auto& source = listed->record.spec.archive.value.origin_source;
-    if (source && !has_taken_its_origin(*listed)) job.failed_sources.insert(source->id);
+    if (source && !listed->has_taken_its_origin()) job.failed_sources.insert(source->id);
   }
-  job.attempt = std::make_unique<SuccessionReplay>(context_, parts_.archivers, parts_.stops,
+  if (!job.order.succession) job.order.succession = parts_.successions.find_missing(job.order.name);
+  job.attempt = std::make_unique<SuccessionReplay>(context_, parts_.archivers, parts_.successions,
                                                    job.order, job.failed_sources);
-  const auto choose = [this, &job](std::optional<GuestId> lost) {
-    job.attempt->choose(lost, then(job, &ArchiveRestorer::hold_original));
-  };
-  if (job.order.succession) return choose(std::nullopt);
-  parts_.sites.find_lost(job.order.name, job.lifetime.guard(choose));
+  job.attempt->choose(then(job, &ArchiveRestorer::hold_original));
 }
 
 void ArchiveRestorer::hold_original(Job& job) {
   if (is_overtaken(job)) return end(job, was_overtaken(job.order.name));
-  const ArchiveRestore order = job.order;  // The job may end in the call.
-  if (job.original) {
-    const Guest* original = parts_.state.find(*job.original);
-    if (!original) return end(job, was_stopped_meanwhile(order.name));
-    return parts_.stopper.hold(*original, then(job, &ArchiveRestorer::replay), order.force);
-  }
-  if (order.force || job.is_committed || !parts_.kept.has_guest_of(job.attempt->succession()))
+  if (job.original) return hold(job, /*is_forced=*/false);
+  const ArchiveRestore& order = job.order;
+  if (order.force || job.is_committed ||
+      !parts_.kept.has_live_guest_of(job.attempt->succession(), parts_.successions))
     return replay(job);
   fail(job, refuse(Refusal::Kind::kUndone,
                    "hosts still keep {}, with inputs that the archive may lack: the operator's "
@@ -243,22 +228,47 @@ void ArchiveRestorer::hold_original(Job& job) {
                 .value());
 }
 
+// --force only overrides a refusal, so the archive gets all that it can.
+void ArchiveRestorer::hold(Job& job, bool is_forced) {
+  const Guest* original = parts_.state.find(*job.original);
+  if (!original) return end(job, was_stopped_meanwhile(job.order.name));
+  const auto on_held = [this, &job, is_forced](const Outcome<>& held) {
+    if (held) return replay(job);
+    job.order.force && !is_forced ? hold(job, /*is_forced=*/true) : fail(job, held.error());
+  };
+  parts_.stopper.hold(*original, job.lifetime.guard(on_held), is_forced);
+}
+
 void ArchiveRestorer::replay(Job& job) {
   job.attempt->replay(then(job, &ArchiveRestorer::rehearse));
 }
 
-Deployment ArchiveRestorer::deployment_of(Job& job) const {
+RestoreVerdict ArchiveRestorer::judge(const Job& job) const {
   const SuccessionReplay& attempt = *job.attempt;
-  const bool has_moved = parts_.backups.has_moved(attempt.succession(), attempt.last_started());
+  const ArchiveRestore& order = job.order;
+  const GuestSpec& last = attempt.replayed();
+  // A guest that has moved on from a file has left this succession's head behind.
+  const bool has_moved = parts_.successions.has_moved(attempt.succession(), attempt.last_started());
+  RestoreVerdict verdict =
+      judge_restore({.reaches_head = attempt.has_quorum() && !order.until && !has_moved,
+                     .has_every_reply = last.archive.value.holds_replies ||
+                                        parts_.stopper.is_archived(attempt.succession(), last.id),
+                     .is_chosen_moment = order.until && attempt.has_quorum(),
+                     .may_call = !last.allowed_calls.empty(),
+                     .is_loss_accepted = order.accepts_loss || order.force,
+                     .hold = last.archive.value.hold});
+  // The nearest that a gateway of format 5 knows. The same command releases it.
+  if (verdict.hold == Hold::kPossibleLoss && !format_rules::knows_all_holds(parts_.state.format()))
+    verdict.hold = Hold::kStopping;
+  return verdict;
+}
+
+Deployment ArchiveRestorer::deployment_of(Job& job) const {
   Deployment deployment{
-      .spec = attempt.successor(has_moved), .by = job.order.by, .replaces = job.original};
+      .spec = job.attempt->successor(judge(job)), .by = job.order.by, .replaces = job.original};
+  deployment.as_of = job.attempt->restored_from().as_of;
   deployment.doubt_left = doubt_left(deployment.spec, 0ns);
   deployment.lot = job.lot;
-  const Guest* original = job.original ? parts_.state.find(*job.original) : nullptr;
-  deployment.may_be_undone =
-      original && most_cold_pages_of(original->record.spec) > 0 &&
-      archive::knows_all_messages(parts_.state.format()) && !job.order.force &&
-      original->record.spec.archive.value.generation == attempt.last_started();
   deployment.on_undelivered = job.lifetime.guard([&job] { job.is_undelivered = true; });
   return deployment;
 }
@@ -276,7 +286,10 @@ void ArchiveRestorer::commit(Job& job) {
   job.record = {job.attempt->succession(), job.attempt->generation(), order.until, order.force,
                 order.by};
   job.record->begun_at = job.begun_at;
+  job.record->accepts_loss = order.accepts_loss;
   if (original) {
+    job.record->is_original_archived =
+        parts_.stopper.is_archived(job.attempt->succession(), original->id());
     job.record->original = original->id();
     job.record->fence = original->assignment().epoch;
   }
@@ -288,11 +301,6 @@ void ArchiveRestorer::commit(Job& job) {
 void ArchiveRestorer::seal(Job& job) { job.attempt->seal(then(job, &ArchiveRestorer::deploy)); }
 
 void ArchiveRestorer::deploy(Job& job) {
-  // Another site has gone on from it meanwhile.
-  const auto aside = parts_.state.all_set_aside().find(job.order.name);
-  if (aside != parts_.state.all_set_aside().end() &&
-      aside->second.spec.archive.value.generation < job.attempt->last_started())
-    parts_.state.discard_set_aside(job.order.name);
   parts_.deployer.start(
       deployment_of(job),
       [go_on = when_delivered(job, &ArchiveRestorer::await_successor, &ArchiveRestorer::deploy)](
@@ -304,6 +312,7 @@ void ArchiveRestorer::await_successor(Job& job) {
   TERCET_CHECK(listed);  // The Deployer answers in the very call that lists it.
   const GuestId successor = listed->id();
   job.restored_from = job.attempt->restored_from();
+  job.restored_from->may_lack_replies = judge(job).kind == RestoreVerdict::Kind::kShort;
   job.attempt.reset();
   job.original.reset();
   job.next_attempt = context_.loop.now() + kLostSourcePatience;
@@ -334,10 +343,6 @@ void ArchiveRestorer::fail(Job& job, const Refusal& why) {
   if (!job.record) return end(job, tl::unexpected(why));
   const std::string name = job.order.name;
   context_.log(fmt::format("{}: its restore has failed for now: {}", name, why.message));
-  if (const Guest* listed = find_undoable(job);
-      listed && job.is_committed &&
-      (find_successor(job) || job.attempt->is_lost_by(listed->assignment().archivers)))
-    return undo(job, why.message);
   const Guest* original = job.original ? parts_.state.find(*job.original) : nullptr;
   if (original && original != find_successor(job) &&
       job.attempt->is_lost_by(original->assignment().archivers)) {
@@ -385,34 +390,6 @@ void ArchiveRestorer::fail(Job& job, const Refusal& why) {
                              "tried again until it succeeds, or the guest is stopped",
                              why.message, name)
                     : tl::unexpected(why));
-}
-
-// The guest that has the name, if it has done nothing and the original is still there.
-const Guest* ArchiveRestorer::find_undoable(const Job& job) const {
-  const Guest* listed = parts_.state.find(job.order.name);
-  const auto original = parts_.state.all_set_aside().find(job.order.name);
-  if (!listed || !listed->assignment().fresh || original == parts_.state.all_set_aside().end())
-    return nullptr;
-  const std::vector<HostId> seats = original->second.assignment.seat_hosts();
-  const size_t present = std::ranges::count_if(seats, [&](const HostId& seat) {
-    return parts_.state.hosts().contains(seat) && parts_.health.is_up(seat);
-  });
-  return 2 * present > seats.size() ? listed : nullptr;
-}
-
-void ArchiveRestorer::undo(Job& job, const std::string& why) {
-  const auto refusal = refuse(Refusal::Kind::kUndone,
-                              "the successor of {} could not start, so the original serves on: {}",
-                              job.order.name, why);
-  context_.log(refusal.value().message);
-  const Guest& successor = *find_undoable(job);
-  const Done<GuestStatus> done = std::exchange(job.done, nullptr);
-  parts_.stopper.swap_back(successor, job.order.by);
-  end(job, refusal);
-  if (!done) return;
-  parts_.chain.when_committed([done, refusal](const Outcome<>& committed) {
-    done(committed ? refusal : tl::unexpected(committed.error()));
-  });
 }
 
 void ArchiveRestorer::end(Job& job, const Outcome<GuestStatus>& outcome) {

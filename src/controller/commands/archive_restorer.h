@@ -10,24 +10,22 @@
 //   commit   5. Write a RestoreRecord.
 //            6. Seal.
 //            7. Once two of its hosts have the state on disk, delete the original and list the
-//               successor, in one transaction. Cold pages are fetched only after that, so an
-//               original that has any is set aside, if its hosts' disks have room for both.
-//            8. Delete the record, and that original, once the successor has started.
+//               successor, in one transaction. Cold pages are fetched only after that, so until
+//               then the archivers have the only copies of those, which they reread in step 2.
+//            8. Delete the record once the successor has started.
 //
 // A failure before step 5 changes nothing, and the original serves on. After it the restore is
 // tried again from step 1, by whichever controller leads, and the original stays held. So it is if
 // the successor's hosts lose the archiver that has its state. A later generation fences an earlier
 // one and goes on from all that it did, so any step may be repeated. The original serves on
-// if most archivers have lost the succession, and with it the seal. One that was set aside serves
-// on if a second attempt fails, in the generation that was sealed for its successor. An order to go
-// back in time that keeps failing becomes one for a continuation.
+// if most archivers have lost the succession, and with it the seal. An order to go back in time
+// that keeps failing becomes one for a continuation.
 
 #pragma once
 
 #include "controller/commands/deployer.h"
 #include "controller/commands/serving_waiters.h"
 #include "controller/commands/succession_replay.h"
-#include "controller/recovery/site_restorer.h"
 
 namespace tercet::controller {
 
@@ -42,11 +40,8 @@ class ArchiveRestorer {
     Stopper& stopper;
     Deployer& deployer;
     ServingWaiters& waiters;
-    const FinalBackups& backups;
-    SiteRestorer& sites;
-    const RecordedStops& stops;
+    const Successions& successions;
     const ModuleCourier& courier;
-    const Health& health;
   };
 
   // Takes up the restores that earlier leaders have recorded.
@@ -82,8 +77,8 @@ class ArchiveRestorer {
   Outcome<> check(const ArchiveRestore& order) const;
   const Guest* find_successor(const Job& job) const;
   void hold_for_damaged_record(const std::string& name);
+  RestoreVerdict judge(const Job& job) const;
   Deployment deployment_of(Job& job) const;
-  void discard_needless_originals();
   void carry_on(Job& job);
   // Takes that step after a success.
   Done<> then(Job& job, Step step);
@@ -91,6 +86,7 @@ class ArchiveRestorer {
   Done<> when_delivered(Job& job, Step step, Step again);
   void begin(Job& job);
   void hold_original(Job& job);
+  void hold(Job& job, bool is_forced);
   void replay(Job& job);
   void rehearse(Job& job);
   void commit(Job& job);
@@ -100,8 +96,6 @@ class ArchiveRestorer {
   void answer_when_serving(Job& job, GuestId successor);
   static bool is_overtaken(const Job& job);
   void fail(Job& job, const Refusal& why);
-  const Guest* find_undoable(const Job& job) const;
-  void undo(Job& job, const std::string& why);
   void end(Job& job, const Outcome<GuestStatus>& outcome);
 
   const cluster::Context& context_;

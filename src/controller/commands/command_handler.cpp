@@ -9,7 +9,6 @@
 #include "common/model/caller_identity.h"
 #include "controller/policy/gateway_policy.h"
 #include "controller/policy/timings.h"
-#include "controller/recovery/lost_records.h"
 
 namespace tercet::controller {
 
@@ -24,10 +23,18 @@ constexpr uint32_t kHoldChangeBurst = 8;
 
 namespace {
 
-tl::unexpected<Refusal> repeats_calls(const GatewayId& gateway) {
-  return refuse(Kind::kConflict,
-                "{} is of format 3, and would send the guest's open calls again: upgrade it first",
-                gateway);
+// Hold::kSalvage begins only in a forced recovery that the archive holds up, and never ends.
+Outcome<> check_salvage(const Guest& guest, Hold next) {
+  if (guest.record.spec.archive.value.hold == Hold::kSalvage) {
+    return refuse(Kind::kUndone,
+                  "{0} may lack calls that were made, and never serves again: the operator's "
+                  "`tercet recover {0} --force` starts a fork of it",
+                  guest.name());
+  }
+  const bool is_held_up = guest.assignment().forced && guest.is(GuestState::kRecovering) &&
+                          guest.report->archive.value.wait.value != ArchiveWaitCause::kNone;
+  if (next != Hold::kSalvage || is_held_up) return {};
+  return refuse(Kind::kConflict, "no forced recovery of {} waits for its archive", guest.name());
 }
 
 }  // namespace
@@ -62,7 +69,11 @@ void CommandHandler::stop(const std::string& name, const std::optional<std::stri
         parts_.quarantine.release_for_stop(name, terms.is_forced);
     if (!released) return done(tl::unexpected(released.error()));
     guest = *released;
-    if (!guest) return note(std::move(action), std::move(done), by);
+    if (!guest) {
+      if (const auto lost = parts_.successions.find_missing(name))
+        parts_.successions.give_up(*lost);
+      return note(std::move(action), std::move(done), by);
+    }
   }
   if (!guest || (tenant && *tenant != guest->tenant())) {
     return done(no_such_guest(name));
@@ -74,7 +85,8 @@ void CommandHandler::stop(const std::string& name, const std::optional<std::stri
 
 void CommandHandler::find_final_backup(const std::string& state,
                                        const std::optional<std::string>& tenant, Done<> done) {
-  if (parts_.backups.has(state, tenant)) return parts_.chain.when_committed(std::move(done));
+  if (parts_.successions.has_final_backup(state, tenant))
+    return parts_.chain.when_committed(std::move(done));
   done(refuse(Kind::kNotFound, "no guest was stopped with that backup"));
 }
 
@@ -97,8 +109,6 @@ void CommandHandler::move(const std::string& name, const GatewayId& gateway, Don
     return done(dedicated_to_another(gateway));
   }
   const bool is_there = guest.assignment().gateway == gateway && !parts_.health.is_orphan(guest);
-  if (!is_there && would_repeat_calls(parts_.state.observe(parts_.health), guest, gateway))
-    return done(repeats_calls(gateway));
   parts_.state.choose_gateway(guest.id(), gateway);
   parts_.actions.note(by, {.verb = "move", .subject = name, .detail = "to " + gateway.value});
   if (is_there) return parts_.waiters.add(guest.id(), {}, std::move(done));
@@ -127,9 +137,6 @@ void CommandHandler::force_recovery(const std::string& name, Done<> done, const 
     return done(
         refuse(Kind::kConflict, "{} is not waiting for its hosts, so there is no need", name));
   }
-  if (const GatewayId& own = guest.assignment().gateway;
-      would_repeat_calls(parts_.state.observe(parts_.health), guest, own))
-    return done(repeats_calls(own));
   context_.log(fmt::format("{}: an operator forces its recovery", name));
   parts_.state.force_recovery(guest.id(), parts_.kept.most_forced_recoveries(guest.id()));
   note({"recover", name}, std::move(done), by);
@@ -152,11 +159,6 @@ void CommandHandler::drain(const HostId& host, bool draining, Done<> done, const
 }
 
 void CommandHandler::forget(const std::string& node, Done<> done, const Actor& by, bool is_forced) {
-  const auto forget_damaged_memory = [&] {  // Only that node could have written it again.
-    const Store::Item memory = parts_.mirror.get(keys::kRemembered + node);
-    if (context_.read<KeptRecord>(memory).is_damaged())
-      parts_.chain.amend({{memory.key, std::nullopt}});
-  };
   for (const auto& [role, prefix] : keys::kRegisters) {
     const Store::Item item = parts_.mirror.get(prefix + node);
     if (!item.value) continue;
@@ -167,15 +169,14 @@ void CommandHandler::forget(const std::string& node, Done<> done, const Actor& b
       parts_.state.forget_host({node});
     } else {
       parts_.chain.append({{item.key, std::nullopt}});
-      forget_damaged_memory();
     }
     return note({.verb = "forget", .subject = node, .detail = is_forced ? "by force" : ""},
                 std::move(done), by);
   }
   // One that is alive registers again.
-  if (parts_.mirror.get(keys::kArchivers + node).value) {
-    parts_.chain.append({{keys::kArchivers + node, std::nullopt}});
-    forget_damaged_memory();
+  if (parts_.mirror.get(keys::kArchivers + node).value || parts_.archivers.is_a_peer(node)) {
+    parts_.chain.append(
+        {{keys::kArchivers + node, std::nullopt}, {keys::kForgottenArchivers + node, "{}"}});
     return note({"forget", node}, std::move(done), by);
   }
   done(refuse(Kind::kNotFound, "there is no node {}: see `tercet status`", node));
@@ -190,6 +191,8 @@ void CommandHandler::change_hold(const std::string& name, const HoldChange& chan
   GuestRecord record = guest->record;
   change.apply(record.spec);
   record.holder = change.to;
+  if (const Outcome<> allowed = check_salvage(*guest, record.spec.archive.value.hold); !allowed)
+    return done(allowed);
   if (!change.from.empty() && change.from == change.to &&
       record.spec.archive.value.hold == guest->record.spec.archive.value.hold) {
     if (guest->current_report()) return done({});
@@ -209,7 +212,13 @@ void CommandHandler::change_hold(const std::string& name, const HoldChange& chan
 }
 
 void CommandHandler::discard(GuestId guest, Done<> done, const Actor& by) {
-  if (const Outcome<> ordered = parts_.kept.discard(guest); !ordered) return done(ordered);
+  const std::vector<GuestId> missing = parts_.successions.missing();
+  const auto lost = std::ranges::find_if(missing, [&](GuestId succession) {
+    return parts_.successions.last_guest_of(succession) == guest;
+  });
+  const Outcome<> ordered = parts_.kept.discard(guest);
+  if (!ordered && lost == missing.end()) return done(ordered);
+  if (lost != missing.end()) parts_.successions.give_up(*lost);
   context_.log(fmt::format("an operator discards what hosts keep of guest {}", guest));
   note({"discard", std::to_string(guest.value)}, std::move(done), by);
 }
@@ -219,7 +228,7 @@ void CommandHandler::set_token(const std::string& tenant, const TokenChange& cha
   if (const Result<> named = check_name("tenant", tenant); !named) {
     return done(refuse(Kind::kInvalid, "{}", named.error().message));
   }
-  const auto before = parts_.lasting.read<TenantRecord>(keys::kTenants + tenant);
+  const auto before = parts_.records.read<TenantRecord>(keys::kTenants + tenant);
   std::vector<std::string> hashes =
       change.applied_to({before.token_hash, before.former_token_hash});
   hashes.resize(2);
@@ -236,7 +245,7 @@ void CommandHandler::set_token(const std::string& tenant, const TokenChange& cha
     after.older_token_hashes.insert(after.older_token_hashes.begin(), before.former_token_hash);
   }
   parts_.chain.append({});
-  parts_.lasting.write(keys::kTenants + tenant, after);
+  parts_.records.write(keys::kTenants + tenant, after);
   note({"token", tenant, tenant, change.describe()}, std::move(done), by);
 }
 
@@ -260,9 +269,7 @@ void CommandHandler::set_caller_token(const std::string& name, const TokenChange
       record.spec.upgrade ? revised(record.spec, record.spec.upgrade->to) : record.spec);
   if (!fits) return done(refuse(Kind::kInvalid, "{}", fits.error().message));
   Assignment& assignment = record.assignment;
-  if (const Result<> room =
-          check_room_for_token(change.hash, assignment.known_tokens, assignment.format);
-      !room)
+  if (const Result<> room = check_room_for_token(change.hash, assignment.known_tokens); !room)
     return done(refuse(Kind::kConflict, "{}", room.error().message));
   if (change.kind == TokenChange::Kind::kFormer)
     note_former_token(record.spec, change.hash, assignment.known_tokens);
@@ -290,7 +297,7 @@ void CommandHandler::revoke(const std::string& node, Done<> done, const Actor& b
   }
   context_.log(fmt::format("an operator revokes {}", node));
   parts_.chain.append({});
-  parts_.lasting.offer(keys::kRevoked + node, revocation_under(context_.seal_key));
+  parts_.records.put(keys::kRevoked + node, revocation_under(context_.seal_key));
   note({.verb = "revoke", .subject = node, .detail = is_forced ? "by force" : ""}, std::move(done),
        by);
 }

@@ -30,13 +30,13 @@ class CommandHandler {
     GatewayReconciler& gateways;
     Deployer& deployer;
     Stopper& stopper;
-    const FinalBackups& backups;
+    Successions& successions;
     KeptReplicas& kept;
     Quotas& quotas;
     ServingWaiters& waiters;
     ActionLog& actions;
     Quarantine& quarantine;
-    LastingWriter& lasting;
+    Register& records;
     const ArchiverSets& archivers;
   };
 
@@ -45,7 +45,7 @@ class CommandHandler {
 
   RemovalGuard guard() const {
     return {parts_.mirror, parts_.detector, parts_.state,    parts_.health,
-            parts_.kept,   parts_.lasting,  parts_.archivers};
+            parts_.kept,   parts_.records,  parts_.archivers};
   }
 
   void deploy(Deployment deployment, Done<GuestStatus> done);

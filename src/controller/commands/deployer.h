@@ -12,9 +12,9 @@
 #include "controller/commands/stopper.h"
 #include "controller/modules/module_store.h"
 #include "controller/policy/health.h"
-#include "controller/reconcile/deadline_keeper.h"
 #include "controller/reconcile/defragmenter.h"
 #include "controller/reconcile/standby_keeper.h"
+#include "controller/reconcile/timing_keeper.h"
 #include "controller/recovery/kept_specs.h"
 #include "controller/recovery/rebuilder.h"
 #include "controller/state/action_log.h"
@@ -29,11 +29,11 @@ class Deployer {
  public:
   // What says whether a tenant may have another guest.
   struct Tenancy {
-    FinalBackups& backups;
+    Successions& successions;
     const Quotas& quotas;
     HeldNames& names;
     SlipShares& shares;
-    const DeadlineKeeper& deadlines;
+    const TimingKeeper& timing;
     const KeptSpecs& kept;
     FormatRaiser& formats;
     Stopper& stopper;
@@ -75,7 +75,7 @@ class Deployer {
 
   // The guest of that name, if the deployment is to take its place.
   const Guest* find_replaced(const Deployment& deployment) const;
-  bool is_taken(const std::string& host_name, const Guest* replaced) const;
+  bool is_taken(const GuestSpec& spec, const Guest* replaced) const;
   void begin(Deployment deployment, Done<GuestId> done, bool is_rehearsal);
   // The operator's rules may narrow its settings.
   Outcome<> check(Deployment& deployment) const;
@@ -87,6 +87,7 @@ class Deployer {
   void send_courier(Pending& pending, ModuleCourier::Order order);
   void on_delivered(Pending& pending, const Outcome<>& delivered);
   void place(const std::string& name);
+  Outcome<> judge_file(GuestSpec& spec) const;
   void seat(const std::string& name);
   GuestId list(const Deployment& deployment, GuestSpec spec, Assignment assignment);
   Outcome<std::vector<placement::Place>> find_seats(const Deployment& deployment,

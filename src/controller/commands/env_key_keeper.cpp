@@ -51,7 +51,7 @@ void EnvKeyKeeper::on_commit(const std::vector<Store::Write>& writes) {
         give(Role::kGateway, id.value, {guest->id()});
     } else if (const auto host = keys::host_of_replica_config(key);
                host && key.ends_with(keys::kSpecSuffix)) {
-      give(Role::kHost, host->value, {keys::guest_of_replica_config(key)});
+      give(Role::kHost, host->value, {keys::id_at_end_of(key)});
     }
   }
 }

@@ -4,6 +4,7 @@
 
 #include "cluster/records/keys.h"
 #include "common/base/probe.h"
+#include "controller/commands/format5_set_aside.h"
 #include "controller/policy/timings.h"
 
 namespace tercet::controller {
@@ -11,10 +12,18 @@ namespace tercet::controller {
 using namespace cluster;
 
 FormatRaiser::FormatRaiser(const Context& context, const Mirror& mirror, ClusterState& state,
-                           const Rebuilder& rebuilder)
-    : context_(context), mirror_(mirror), state_(state), rebuilder_(rebuilder) {}
+                           const Rebuilder& rebuilder, const RegisterReplicator& replicator,
+                           const ArchiverSets& archivers)
+    : context_(context),
+      mirror_(mirror),
+      state_(state),
+      rebuilder_(rebuilder),
+      replicator_(replicator),
+      archivers_(archivers) {}
 
 void FormatRaiser::tick() {
+  if (replicator_.has_register() && !format_rules::has_register(state_.format()))
+    state_.set_format(format_rules::has_register.first);
   if (may_await_old_hosts()) {
     // A new host may have joined first. No guest has used what it raised the format to.
     const Format safe = std::min(rebuilder_.proven_format(), Format{context_.formats.newest});
@@ -29,7 +38,8 @@ void FormatRaiser::tick() {
 // The hosts that have the guests then register only in a rebuild, and a newer format than they know
 // would shut them out of it.
 bool FormatRaiser::may_await_old_hosts() const {
-  if (!state_.guests().empty() || rebuilder_.are_all_listed()) return false;
+  if (!state_.guests().empty() || rebuilder_.are_all_listed() || replicator_.has_register())
+    return false;
   return state_.hosts().empty() || rebuilder_.is_open();
 }
 
@@ -42,9 +52,19 @@ void FormatRaiser::raise_now() {
         fmt::format("a guest's log is of format {}, which etcd had forgotten", number_of(in_use)));
     return state_.set_format(in_use);
   }
-  if (known <= state_.format()) return;
+  if (known <= state_.format() || format5::has_ledger_set_aside(mirror_)) return;
+  if (!state_.guests().empty() && !are_archivers_whole()) return;
   context_.log(fmt::format("every node knows format {}, so the cluster uses it", number_of(known)));
   state_.set_format(known);
+}
+
+// At the rise to format 6 each archiver stops counting until it has heard all its peers.
+bool FormatRaiser::are_archivers_whole() const {
+  return std::ranges::all_of(archivers_.sets(), [&](const auto& each) {
+    const ArchiverSets::Set& set = each.second;
+    return set.members.size() <= set.size &&
+           std::ranges::all_of(set.members, std::bind_front(&ArchiverSets::answers, &archivers_));
+  });
 }
 
 // A node that is down counts too, until it is forgotten. It may be on its way back.

@@ -9,7 +9,8 @@ namespace tercet::controller {
 class FormatRaiser {
  public:
   FormatRaiser(const cluster::Context& context, const cluster::Mirror& mirror, ClusterState& state,
-               const Rebuilder& rebuilder);
+               const Rebuilder& rebuilder, const RegisterReplicator& replicator,
+               const ArchiverSets& archivers);
 
   void tick();
   // Before a guest is added, which keeps the costs and the rules of the format that it starts in.
@@ -17,6 +18,7 @@ class FormatRaiser {
 
  private:
   bool may_await_old_hosts() const;
+  bool are_archivers_whole() const;
   Format newest_known_to_all() const;
   Format newest_in_a_log() const;
   void raise_one_guest();
@@ -25,6 +27,8 @@ class FormatRaiser {
   const cluster::Mirror& mirror_;
   ClusterState& state_;
   const Rebuilder& rebuilder_;
+  const RegisterReplicator& replicator_;
+  const ArchiverSets& archivers_;
   RealTime next_look_;
   RealTime next_search_;  // For a guest to raise.
 };

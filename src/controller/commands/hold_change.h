@@ -25,11 +25,11 @@ struct HoldChange {
   std::string from;
   std::string to;
 
-  // A review holds more than these do, and only a release ends it.
+  // A hold that awaits a user holds more than these do, and stays.
   static HoldChange begin(Hold hold) {
     return {"hold", hold == Hold::kDraining ? "requests" : "requests and calls",
             [hold](GuestSpec& spec) {
-              if (spec.archive.value.hold != Hold::kReview) spec.archive.value.hold = hold;
+              if (!awaits_user(spec.archive.value.hold)) spec.archive.value.hold = hold;
             }};
   }
 
@@ -40,6 +40,18 @@ struct HoldChange {
               settings.hold = Hold::kNone;
               settings.sent_in_review.clear();
             }};
+  }
+
+  // Takes back what begin() did, and no more.
+  static HoldChange end() {
+    return {"release", "", [](GuestSpec& spec) {
+              if (!awaits_user(spec.archive.value.hold)) spec.archive.value.hold = Hold::kNone;
+            }};
+  }
+
+  static HoldChange salvage() {
+    return {"recover", "as a fork",
+            [](GuestSpec& spec) { spec.archive.value.hold = Hold::kSalvage; }};
   }
 
   static HoldChange accept_keys() {

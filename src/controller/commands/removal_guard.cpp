@@ -8,12 +8,11 @@
 namespace tercet::controller {
 
 bool RemovalGuard::is_revoked(const std::string& node) const {
-  return lasting.get(cluster::keys::kRevoked + node).value.has_value();
+  return records.get(cluster::keys::kRevoked + node).value.has_value();
 }
 
 Outcome<> RemovalGuard::check_node(const std::string& node, Removal removal) const {
   TERCET_TRY(check_seats({node}, removal));
-  TERCET_TRY(check_seats_set_aside({node}, removal));
   TERCET_TRY(check_unlisted_replicas({node}));
   if (removal == Removal::kReversible) return {};  // Only a node that is down is forgotten.
   for (const auto& [id, guest] : state.guests()) {
@@ -65,27 +64,6 @@ Outcome<> RemovalGuard::check_seats(const HostId& host, Removal removal) const {
   return {};
 }
 
-Outcome<> RemovalGuard::check_seats_set_aside(const HostId& host, Removal removal) const {
-  for (const auto& [name, original] : state.all_set_aside()) {
-    const Assignment& assignment = original.assignment;
-    const auto is_lost = [&](const Member& seat) {
-      return seat.host == host || !state.hosts().contains(seat.host) ||
-             std::ranges::count(assignment.forgotten, seat.host) > 0 ||
-             is_revoked(seat.host.value) ||
-             (removal == Removal::kFinal && !health.is_up(seat.host));
-    };
-    if (std::ranges::count(assignment.seats, host, &Member::host) == 0 ||
-        !can_save(assignment, is_lost))
-      continue;
-    return refuse(Refusal::Kind::kConflict,
-                  "{} has a seat of the ledger that the restore of {} replaces, and too many of "
-                  "those would then be gone to undo it. Wait until the restore has ended. To give "
-                  "that ledger up, add --force",
-                  host, name);
-  }
-  return {};
-}
-
 Outcome<> RemovalGuard::check_unlisted_replicas(const HostId& host) const {
   for (const auto& [name, guest] : state.quarantined()) {
     if (!guest.hosts.contains(host)) continue;
@@ -131,7 +109,7 @@ Outcome<> RemovalGuard::check_archive(const std::string& node) const {
     // While it is down, all others say that they are refilling, since they cannot ask it.
     const bool may_need_it =
         given_up->up ? other.is_refilling && given_up->guests > 0 : other.awaits_first_refill;
-    if (may_need_it) incomplete.insert(other.record.id);
+    if (may_need_it || !other.counts) incomplete.insert(other.record.id);
   }
   for (const auto& [id, guest] : state.guests()) {
     if (!guest.report) continue;

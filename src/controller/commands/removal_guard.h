@@ -10,7 +10,7 @@
 #include "controller/recovery/kept_replicas.h"
 #include "controller/state/archiver_sets.h"
 #include "controller/state/failure_detector.h"
-#include "controller/state/lasting_writer.h"
+#include "controller/state/register.h"
 
 namespace tercet::controller {
 
@@ -26,7 +26,7 @@ struct RemovalGuard {
   const ClusterState& state;
   const Health& health;
   const KeptReplicas& kept;
-  const LastingWriter& lasting;
+  const Register& records;
   const ArchiverSets& archivers;
 
   Outcome<> check_node(const std::string& node, Removal removal) const;
@@ -38,7 +38,6 @@ struct RemovalGuard {
 
  private:
   Outcome<> check_seats(const HostId& host, Removal removal) const;
-  Outcome<> check_seats_set_aside(const HostId& host, Removal removal) const;
   Outcome<> check_unlisted_replicas(const HostId& host) const;
   Outcome<> check_archive(const std::string& node) const;
   Outcome<> check_another_could_lead(const std::string& node) const;

@@ -49,10 +49,13 @@ std::optional<Outcome<GuestStatus>> ServingWaiters::outcome_for(Waiter& waiter) 
     }
     return reporter_.describe(*guest);
   }
+  // A restored guest takes no request until its archivers have copied its state.
+  const int mib = guest->report ? guest->report->snapshot_mib : 0;
+  const Duration limit = timings::kServeLimit + mib * timings::kServeLimitPerMib;
   if (guest->needs_origin()) {
     waiter.restored_at = now;
     if (now - waiter.began < timings::kRestoreLimit) return std::nullopt;
-  } else if (now - waiter.restored_at.value_or(waiter.began) < timings::kServeLimit) {
+  } else if (now - waiter.restored_at.value_or(waiter.began) < limit) {
     return std::nullopt;
   }
   return refuse(Refusal::Kind::kUnavailable,

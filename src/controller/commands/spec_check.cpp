@@ -2,7 +2,6 @@
 
 #include "cluster/membership/record_checks.h"
 #include "common/base/codec.h"
-#include "common/base/format_rules.h"
 #include "common/exchange/siblings.h"
 #include "common/model/caller_identity.h"
 #include "common/spec/replica_memory.h"
@@ -42,49 +41,6 @@ Result<> check_spec(const GuestSpec& spec) {
         kMaxSettingsSize >> 10);
   }
   return {};
-}
-
-Result<> check_fits_format(const GuestSpec& spec, Format format) {
-  if (spec.key_headers.value && !format_rules::identifies_callers(format)) {
-    return fail(
-        "--key-scope, and a change of the headers that are compared, need format {}, and this "
-        "cluster still uses {}: finish its upgrade first",
-        number_of(format_rules::identifies_callers.first), number_of(format));
-  }
-  if (spec.asks_for_four_replicas.value && !format_rules::has_fourth_seats(format)) {
-    return fail(
-        "--replicas needs format {}, and this cluster still uses {}: finish its upgrade first",
-        number_of(format_rules::has_fourth_seats.first), number_of(format));
-  }
-  if (ReplicaMemory(spec).cold_pages > 0 && !format_rules::has_cold_pages(format)) {
-    return fail(
-        "a --data-mib of over {}, or a --key-history of over {}, needs format {}, and this cluster "
-        "still uses {}: finish its upgrade first",
-        kMaxDataMibInMemory, kMaxKeyHistoryInMemory, number_of(format_rules::has_cold_pages.first),
-        number_of(format));
-  }
-  if (spec.machine_code.value && !format_rules::places_by_engine(format)) {
-    return fail(
-        "--machine-code needs format {}, and this cluster still uses {}: finish its upgrade first",
-        number_of(format_rules::places_by_engine.first), number_of(format));
-  }
-  const auto is_new_kind = [](ByteView origin) {
-    return origin.find('*') != ByteView::npos || sibling_in(origin);
-  };
-  if (!format_rules::has_partner_settings(format) &&
-      (spec.calls.value != CallSettings{} || !spec.secrets.value.empty() ||
-       std::ranges::any_of(spec.allowed_calls, is_new_kind))) {
-    return fail(
-        "certificates, classes of origins, calls between guests, --open-calls and --reply-timeout "
-        "need format {}, and this cluster still uses {}: finish its upgrade first",
-        number_of(format_rules::has_partner_settings.first), number_of(format));
-  }
-  if (spec.idempotent_origins.value.empty() || format_rules::has_idempotent_origins(format))
-    return {};
-  return fail(
-      "--idempotent-origin needs format {}, and this cluster still uses {}: finish its upgrade "
-      "first",
-      number_of(format_rules::has_idempotent_origins.first), number_of(format));
 }
 
 }  // namespace tercet::controller

@@ -4,7 +4,6 @@
 
 #include "cluster/membership/site_id.h"
 #include "cluster/records/keys.h"
-#include "common/base/format_rules.h"
 #include "controller/policy/gateway_policy.h"
 #include "controller/policy/standby_policy.h"
 
@@ -49,15 +48,21 @@ GuestStatus StatusReporter::describe_without_yields(const Guest& guest) const {
   if (guest.is_being_stopped) {
     report.reason = "it is being stopped";
   } else if (health_.is_orphan(guest)) {
-    report.reason = fmt::format("gateway {} is down: start it, or another", assignment.gateway);
-    if (may_have_open_calls(guest) && !format_rules::sends_calls_at_most_once(state_.format()))
-      report.reason += ". One of format 3 would send its open calls again, and so does not get it";
+    const Outcome<> hands_over = replicator_.check_hands_over();
+    report.reason =
+        hands_over ? fmt::format("gateway {} is down: start it, or another", assignment.gateway)
+                   : hands_over.error().message;
   } else if (guest.report) {
     report = *guest.report;
     if (assignment.is_in_one_zone && report.state == GuestState::kServing) {
       report.state = GuestState::kPaused;
       report.reason = "all its seats are in one zone, so requests wait until one has moved";
     }
+  } else if (!assignment.fresh && state_.without_env_keys().contains(guest.id())) {
+    report.reason += fmt::format(
+        ", which needs the key of its environment from one of its hosts. If all their disks are "
+        "lost, run `tercet restore {} --from-archive --replace --force`",
+        guest.name());
   }
   status.state = report.state;
   status.reason = report.reason;
@@ -74,8 +79,11 @@ GuestStatus StatusReporter::describe_without_yields(const Guest& guest) const {
   if (guest.record.suspended) status.reason = kept_.explain_suspension(guest);
   status.format = report.format;
   status.key_fill_percent = report.key_fill_percent.value;
+  status.keys_went_to_disk = guest.record.keys_went_to_disk;
   status.crashes = report.crashes.value;
   status.data_fill = report.data_fill.value;
+  status.wait = report.wait.value;
+  status.dropped = report.dropped.value;
   status.archive = report.archive.value;
   status.counters = report.counters;
   status.leak = report.leak.value;
@@ -84,6 +92,7 @@ GuestStatus StatusReporter::describe_without_yields(const Guest& guest) const {
     status.counters.slips = guest.ladder->slips;
     status.slip_debt = std::max(0ns, guest.ladder->paid_at - context_.loop.now());
     status.deadline = report.deadline == 0ns ? status.spec.timing.deadline : report.deadline;
+    status.deadline_needed = report.deadline_needed;
     status.rung = report.rung;
     status.slowdown = report.slowdown;
     status.slowed = context_.loop.now() < guest.ladder->slowed_until;
@@ -157,8 +166,7 @@ Status StatusReporter::status_of_nodes(const ControllerRecord& self) const {
     const size_t quarantined = std::ranges::count_if(
         state_.quarantined(),
         [&host = id](const auto& each) { return each.second.hosts.contains(host); });
-    const size_t replicas =
-        state_.guests_on(id).size() + quarantined + state_.count_set_aside_on(id);
+    const size_t replicas = state_.guests_on(id).size() + quarantined;
     status.hosts.push_back({record, works, state_.is_draining(id), static_cast<uint32_t>(replicas),
                             kept_.on(id), state_.is_drained_by_roll(id)});
   }

@@ -9,6 +9,7 @@
 #include "controller/state/cluster_state.h"
 #include "controller/state/damaged_records.h"
 #include "controller/state/failure_detector.h"
+#include "controller/state/register_replicator.h"
 #include "controller/state/slip_shares.h"
 
 namespace tercet::controller {
@@ -18,7 +19,8 @@ class StatusReporter {
   StatusReporter(const cluster::Context& context, const cluster::Mirror& mirror,
                  const FailureDetector& detector, const CommitChain& chain,
                  const ClusterState& state, const Health& health, const SeatReconciler& seats,
-                 const KeptReplicas& kept, const SlipShares& shares, const DamagedRecords& damaged)
+                 const KeptReplicas& kept, const SlipShares& shares, const DamagedRecords& damaged,
+                 const RegisterReplicator& replicator)
       : context_(context),
         mirror_(mirror),
         detector_(detector),
@@ -28,7 +30,8 @@ class StatusReporter {
         seats_(seats),
         kept_(kept),
         shares_(shares),
-        damaged_(damaged) {}
+        damaged_(damaged),
+        replicator_(replicator) {}
 
   StatusSnapshot snapshot(const cluster::ControllerRecord& self) const;
   // With the hosts, gateways and controllers, and nothing else.
@@ -54,6 +57,7 @@ class StatusReporter {
   const KeptReplicas& kept_;
   const SlipShares& shares_;
   const DamagedRecords& damaged_;
+  const RegisterReplicator& replicator_;
 };
 
 }  // namespace tercet::controller

@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include "common/base/probe.h"
-#include "common/spec/replica_memory.h"
 #include "controller/commands/removal_guard.h"
 #include "controller/policy/timings.h"
 
@@ -35,17 +34,6 @@ tl::unexpected<Refusal> archive_may_be_behind(const std::string& name) {
                 name);
 }
 
-// The callers' token is the one setting whose change is confirmed before a guest has started.
-cluster::GuestRecord with_tokens_of(const cluster::GuestRecord& successor,
-                                    cluster::GuestRecord original) {
-  GuestSpec& spec = original.spec;
-  const std::string& present = successor.spec.caller_token_hash;
-  if (std::exchange(spec.caller_token_hash, present) != present && spec.upgrade)
-    spec.upgrade->to.caller_token_hash = present;
-  note_all_tokens(successor.assignment.known_tokens, original.assignment.known_tokens);
-  return original;
-}
-
 }  // namespace
 
 void Stopper::start(const Guest& guest, Done<> done, const Actor& by, const StopTerms& terms) {
@@ -56,9 +44,16 @@ void Stopper::hold(const Guest& guest, Done<> done, bool is_forced) {
   begin(guest, {.done = std::move(done), .terms = {is_forced}, .only_holds = true});
 }
 
-void Stopper::hold_again(const Guest& guest, bool was_forced) {
+void Stopper::hold_again(const Guest& guest, Held how) {
   parts_.state.keep_fenced(guest.id());
-  held_[guest.id()] = was_forced;
+  held_[guest.id()] = how;
+}
+
+bool Stopper::is_archived(GuestId succession, GuestId guest) const {
+  if (const auto held = held_.find(guest); held != held_.end())
+    return held->second == Held::kArchived;
+  const Successions::Record* record = parts_.successions.find(succession);
+  return record && record->last_whole == guest;
 }
 
 void Stopper::release(GuestId id) {
@@ -67,16 +62,9 @@ void Stopper::release(GuestId id) {
 
 void Stopper::begin(const Guest& guest, Order order) {
   const bool is_forced = order.terms.is_forced;
-  if (!is_forced && !order.only_holds && guest.assignment().fresh &&
-      parts_.state.all_set_aside().contains(guest.name())) {
-    return order.done(
-        refuse(Refusal::Kind::kConflict,
-               "{} was not stopped, since the ledger that it replaces may be the only copy: try "
-               "again once the restore has ended. With --force both are deleted",
-               guest.name()));
-  }
   if (const auto held = held_.find(guest.id()); held != held_.end()) {
-    if (held->second && !is_forced) return order.done(archive_is_behind(guest.name()));
+    if (held->second == Held::kForced && !is_forced)
+      return order.done(archive_is_behind(guest.name()));
     return order.only_holds ? order.done({}) : stop_held(guest, std::move(order));
   }
   if (is_forced && catching_up_.contains(guest.id()))
@@ -89,8 +77,7 @@ void Stopper::begin(const Guest& guest, Order order) {
   order.awaits_archive = !is_forced && ArchiveWait::is_needed(guest, parts_.archivers);
   order.had_log = ArchiveWait::gateway_saves(guest);
   // A large ledger serves on while its archivers reread it.
-  const bool may_take_long = most_cold_pages_of(guest.record.spec) > 0 ||
-                             ArchiveWait::seems_behind(guest) ||
+  const bool may_take_long = guest.has_cold_pages() || ArchiveWait::seems_behind(guest) ||
                              !check_log_is_elsewhere(guest, parts_.health);
   if (order.awaits_archive ? may_take_long : !is_forced && ArchiveWait::is_halted(guest))
     return let_archive_catch_up(guest.id(), std::move(order));
@@ -164,38 +151,32 @@ void Stopper::fence(const Guest& guest, Order order) {
   }));
 }
 
-void Stopper::remove(const Guest& guest, const std::string& final_state) {
-  if (!guest.assignment().fresh) parts_.state.discard_set_aside(guest.name());
-  parts_.backups.on_stop(guest, final_state);
+void Stopper::remove(const Guest& guest, Successions::Ending ending) {
+  ending.is_archived_to_its_end =
+      held_.contains(guest.id()) && held_.at(guest.id()) == Held::kArchived;
+  parts_.successions.end(guest, ending);
   held_.erase(guest.id());
   parts_.shares.give_back(guest);
   parts_.names.hold(guest.name(), guest.tenant());
   parts_.state.remove(guest.id());
 }
 
-void Stopper::set_aside(const Guest& guest) {
-  parts_.state.discard_set_aside(guest.name());
-  held_.erase(guest.id());
-  parts_.shares.give_back(guest);
-  parts_.state.set_aside(guest.id());
-}
-
-void Stopper::swap_back(const Guest& successor, const Actor& by) {
-  TERCET_PROBE("controller: brought a replaced guest back");
-  const cluster::GuestRecord removed = successor.record;
-  GuestId id;
-  parts_.chain.together([&] {
-    remove(successor);
-    const Guest& original = parts_.state.bring_back(removed);
-    id = original.id();
-    parts_.state.keep_fenced(id);
-    const cluster::GuestRecord current = with_tokens_of(removed, original.record);
-    parts_.state.revise(current, current.assignment);
-    parts_.shares.take(original);
-    parts_.names.release(original.name());
-    parts_.actions.note(by, {"restore", original.name(), original.tenant(), "undone"});
-  });
-  hand_back(id);
+void Stopper::unlist_those_that_have_ended() {
+  std::vector<std::pair<GuestId, std::string>> ended;
+  for (const auto& [id, guest] : parts_.state.guests()) {
+    if (const Result<> live = parts_.successions.check_is_live(guest.record.spec); !live)
+      ended.emplace_back(id, live.error().message);
+  }
+  for (const auto& [id, why] : ended) {
+    TERCET_PROBE("controller: unlisted a guest that had ended");
+    const Guest& guest = *parts_.state.find(id);
+    const std::string name = guest.name();
+    context_.log(fmt::format("{}: etcd lists guest {}, but {}", name, id, why));
+    held_.erase(id);
+    parts_.shares.give_back(guest);
+    parts_.state.unlist(id);
+    if (const auto stop = stops_.extract(id)) stop.mapped().order.done(no_such_guest(name));
+  }
 }
 
 // Those that are fenced are checked before the deletion.
@@ -227,7 +208,8 @@ void Stopper::tick() {
 
 void Stopper::on_fenced(const Guest& guest, Stop& stop) {
   const auto conclude = [this, id = guest.id()](ArchiveWait::End end) {
-    if (end != ArchiveWait::End::kBehind) return on_archived(id);
+    if (end != ArchiveWait::End::kBehind)
+      return on_archived(id, end == ArchiveWait::End::kCaughtUp ? Held::kArchived : Held::kNoLog);
     TERCET_PROBE("controller: put off a stop for the archive");
     Order order = lift_fence(id);
     if (order.fences < kMostFences) return let_archive_catch_up(id, std::move(order));
@@ -239,14 +221,13 @@ void Stopper::on_fenced(const Guest& guest, Stop& stop) {
                                                      /*had_log=*/true, conclude);
 }
 
-void Stopper::on_archived(GuestId id) {
+void Stopper::on_archived(GuestId id, Held how) {
   const Guest& guest = *parts_.state.find(id);
   if (stops_.at(id).order.has_lost_hold_of(guest))
     return withdraw(id, hold_was_lost(guest.name()).value());
   Order order = std::move(stops_.extract(id).mapped().order);
-  if (!order.only_holds) return finish(guest, std::move(order));
-  held_[id] = order.terms.is_forced;
-  order.done({});
+  held_[id] = order.terms.is_forced ? Held::kForced : how;
+  order.only_holds ? order.done({}) : finish(guest, std::move(order));
 }
 
 // A link that has closed proves nothing: either end closes one that has long been silent.
@@ -305,29 +286,19 @@ Refusal Stopper::explain(const Guest& guest, const Stop& stop) const {
       .value();
 }
 
-Done<> Stopper::after_telling_archivers(const Guest& guest, Done<> done) {
-  if (!archive::knows_all_messages(parts_.state.format())) return done;
-  return [this, alive = lifetime_.observe(), archivers = guest.assignment().archivers,
-          succession = succession_of(guest.record.spec), id = guest.id(),
-          done = std::move(done)](const Outcome<>& stopped) {
-    if (!stopped || alive.expired()) return done(stopped);
-    notices_.tell(archivers, {succession, id, parts_.chain.revision()}, [done] { done({}); });
-  };
-}
-
 void Stopper::finish(const Guest& guest, Order order) {
   Action action{"stop", guest.name(), guest.tenant()};
-  std::string name = action.subject;
-  Done<> done = after_telling_archivers(guest, std::move(order.done));
+  const std::string name = action.subject, set = guest.record.spec.archive.value.set;
   parts_.chain.together([&] {
-    parts_.state.discard_set_aside(name);
-    if (order.was_starting) parts_.stops.note_was_starting(guest.tenant(), guest.id());
-    remove(guest, order.terms.final_state);
+    remove(guest, {order.terms.final_state, order.was_starting});
     parts_.actions.note(order.by, std::move(action));
   });
-  parts_.chain.when_committed([done = std::move(done),
-                               name = std::move(name)](const Outcome<>& committed) {
-    if (committed) return done({});
+  parts_.chain.when_committed([&replicator = parts_.replicator, done = std::move(order.done), name,
+                               set, is_forced = order.terms.is_forced](const Outcome<>& committed) {
+    // --force does without archivers that are down. They are told when they are back.
+    const auto answer = [=](const Outcome<>& stored) { done(is_forced ? Outcome<>() : stored); };
+    if (committed && is_forced && !replicator.check_writable()) return done({});
+    if (committed) return replicator.when_stored(answer, set);
     done(refuse(Refusal::Kind::kUnavailable,
                 "etcd did not confirm the stop, so {} may come back though the status lacks it: "
                 "repeat the stop until it succeeds, or says that there is no such guest",
@@ -354,7 +325,6 @@ void Stopper::withdraw_all(const Refusal& why) {
 }
 
 void Stopper::fail_all(const Refusal& why) {
-  notices_.give_up();
   for (const auto& [id, stop] : std::exchange(stops_, {})) stop.order.done(tl::unexpected(why));
   for (const auto& [id, order] : std::exchange(catching_up_, {})) order.done(tl::unexpected(why));
 }

@@ -20,14 +20,12 @@
 
 #include "common/runtime/lifetime.h"
 #include "controller/commands/archive_wait.h"
-#include "controller/commands/stop_notices.h"
 #include "controller/commands/stop_terms.h"
 #include "controller/reconcile/gateway_reconciler.h"
 #include "controller/state/action_log.h"
-#include "controller/state/final_backups.h"
 #include "controller/state/held_names.h"
-#include "controller/state/recorded_stops.h"
 #include "controller/state/slip_shares.h"
+#include "controller/state/successions.h"
 
 namespace tercet::controller {
 
@@ -42,28 +40,35 @@ class Stopper {
     SlipShares& shares;
     ActionLog& actions;
     const ArchiverSets& archivers;
-    FinalBackups& backups;
+    Successions& successions;
     const Health& health;
-    RecordedStops& stops;
+    RegisterReplicator& replicator;
+  };
+
+  // How a guest came to be held.
+  enum class Held {
+    kArchived,  // Most of its archivers have its log to the end.
+    kNoLog,     // They will get no more, but it is not known that they have all.
+    kForced,
   };
 
   Stopper(const cluster::Context& context, const Parts& parts) : context_(context), parts_(parts) {}
 
-  // Done once etcd no longer lists the guest.
+  // Done once etcd no longer lists the guest, and its archivers have sealed it.
   void start(const Guest& guest, Done<> done, const Actor& by, const StopTerms& terms);
   // The same, but it ends before the deletion. The guest then stays fenced until it is released,
   // removed or stopped.
   void hold(const Guest& guest, Done<> done, bool is_forced);
   // For a guest that an earlier leader held, and that has had no gateway since.
-  void hold_again(const Guest& guest, bool was_forced);
+  void hold_again(const Guest& guest, Held how);
+  // Whether it is held or removed, and most of its archivers have its log to the end.
+  bool is_archived(GuestId succession, GuestId guest) const;
   // Gives the guest its gateway back, if it is held.
   void release(GuestId id);
   // With no fence, so only for a guest that is held or can confirm nothing.
-  void remove(const Guest& guest, const std::string& final_state = {});
-  // In place of remove(): see ClusterState::set_aside().
-  void set_aside(const Guest& guest);
-  // Removes a fresh guest, and has the one that was set aside for it serve again.
-  void swap_back(const Guest& successor, const Actor& by);
+  void remove(const Guest& guest, Successions::Ending ending = {});
+  // For the guests of an old etcd that have since been stopped or replaced. Their hosts keep them.
+  void unlist_those_that_have_ended();
   void tick();
   // Gives each guest its gateway back, unless it is held.
   void withdraw_all(const Refusal& why);
@@ -105,7 +110,7 @@ class Stopper {
   void fence(const Guest& guest, Order order);
   void drop_orders_without_hold();
   void on_fenced(const Guest& guest, Stop& stop);
-  void on_archived(GuestId id);
+  void on_archived(GuestId id, Held how);
   void let_archive_catch_up(GuestId id, Order order);
   Order lift_fence(GuestId id);
   void hand_back(GuestId id);
@@ -116,7 +121,6 @@ class Stopper {
   void note_seats(const Guest& guest, Stop& stop) const;
   bool is_fenced(const Guest& guest, const Stop& stop) const;
   Refusal explain(const Guest& guest, const Stop& stop) const;
-  Done<> after_telling_archivers(const Guest& guest, Done<> done);
   void finish(const Guest& guest, Order order);
   void withdraw(GuestId id, const Refusal& why);
 
@@ -124,8 +128,7 @@ class Stopper {
   const Parts parts_;
   std::map<GuestId, Stop> stops_;
   std::map<GuestId, Order> catching_up_;  // These are not fenced, unless they are held.
-  std::map<GuestId, bool> held_;          // With whether that was forced.
-  StopNotices notices_{context_};
+  std::map<GuestId, Held> held_;
   Lifetime lifetime_;
 };
 

@@ -10,25 +10,61 @@ using archive::ArchiverPoll;
 constexpr Duration kArchiverAnswerPatience = 3s;
 constexpr Duration kReplayPatience = 10s;  // Between two signs of life.
 
-// What a quorum has confirmed is on at least so many of the witnesses.
-size_t sure_copies_among(size_t witnesses, size_t set_size) {
-  const size_t absent = set_size - std::min(set_size, witnesses);
-  const size_t quorum = archive_quorum(set_size);
-  return quorum > absent ? quorum - absent : 1;
-}
-
 }  // namespace
 
-void SuccessionReplay::choose(std::optional<GuestId> lost, Done<> done) {
+void SuccessionReplay::choose(Done<> done) {
   poll_ =
       ArchiverPoll::ask(context_.loop, context_.network, archivers_.all(),
                         archive::AskSuccessions{order_.name, order_.until}, kArchiverAnswerPatience,
-                        [this, lost, done = std::move(done)](const Successions& all) {
-                          if (const Outcome<> known = check_knows_every_namesake(all, lost); !known)
+                        [this, done = std::move(done)](const Listings& all) {
+                          if (const Outcome<> known = check_knows_every_namesake(all); !known)
                             return done(known);
                           const Outcome<> chosen = choose_succession(all);
-                          chosen&& archivers_.keep_rosters() ? go_by_roster(done) : done(chosen);
+                          if (!chosen) return done(chosen);
+                          if (!archivers_.go_by_quorum()) return go_by_roster(done);
+                          ask_for_heads({}, [done](const Outcome<Witnesses>& copies) {
+                            done(copies.map([](const Witnesses&) {}));
+                          });
                         });
+}
+
+void SuccessionReplay::ask_for_heads(std::optional<uint64_t> seal, Done<Witnesses> done) {
+  const auto on_answers = [this, seal, done = std::move(done)](const auto& answers) {
+    Witnesses copies;
+    size_t vouching = 0;
+    archive::ReplayPoint longest;
+    if (!seal) members_.clear();
+    for (const auto& [archiver, each] : answers) {
+      if (!seal) members_.push_back(archiver);
+      if (!each) continue;
+      const auto& [standing, replayable] = each->answer;
+      if (!seal) generation_ = std::max(generation_, standing.generation + 1);
+      vouching += each->view.counts() && standing.vouches;
+      last_started_ = std::max(last_started_, standing.head.generation);
+      if (replayable)
+        longest = std::max(longest, copies.emplace_back(archiver, *replayable).second);
+    }
+    const std::optional<archive::ReplayPoint> head = find_head(answers);
+    has_quorum_ = head && !copies.empty() && longest >= *head;
+    question_.at_least = has_quorum_ ? *head : longest;
+    if (order_.force && set_size_ >= archive::kFullSet && !do_most_count(answers)) {
+      return done(refuse(Refusal::Kind::kUndone,
+                         "{} could not start, since most of its archivers do not count: start "
+                         "them, on empty folders if theirs are lost, and see `tercet status`",
+                         order_.name));
+    }
+    if (has_quorum_ || (order_.force && !copies.empty())) return done(std::move(copies));
+    done(refuse(
+        Refusal::Kind::kUndone,
+        "{}: start the others and try again, or see `tercet status`. With --force the operator "
+        "goes on from one, as a fork that may lack calls",
+        head ? fmt::format("no archiver that answered has all of the log of {}", order_.name)
+             : fmt::format("{} of the {} archivers of {} can vouch for its last calls, and {} must",
+                           vouching, set_size_, order_.name, archive_quorum(set_size_))));
+  };
+  poll_ = ArchiverPoll::ask(context_.loop, context_.network, members_,
+                            archive::AskStanding{succession(), seal}, kArchiverAnswerPatience,
+                            on_answers);
 }
 
 // The set that etcd lists now need not be the one that confirmed the guest's calls: a member may
@@ -54,17 +90,8 @@ void SuccessionReplay::go_by_roster(Done<> done) {
 }
 
 // A set that is silent may have a later guest of that name.
-Outcome<> SuccessionReplay::check_knows_every_namesake(const Successions& answers,
-                                                       std::optional<GuestId> lost) const {
+Outcome<> SuccessionReplay::check_knows_every_namesake(const Listings& answers) const {
   if (order_.succession) return {};
-  const auto has_the_lost = [&](const auto& answer) {
-    return std::ranges::count(answer.second, *lost, &archive::SuccessionSummary::succession) > 0;
-  };
-  if (lost && !order_.force && std::ranges::none_of(answers, has_the_lost)) {
-    return refuse(Refusal::Kind::kUndone,
-                  "no archiver that answered has the {} of the lost cluster: start the others",
-                  order_.name);
-  }
   for (const auto& [name, set] : archivers_.sets()) {
     const size_t heard =
         std::ranges::count_if(answers, [&members = set.members](const auto& answer) {
@@ -85,10 +112,9 @@ Outcome<> SuccessionReplay::check_knows_every_namesake(const Successions& answer
 
 // Its gateway may have begun to serve just before the stop, but then most of its set would have it.
 bool SuccessionReplay::never_served(const archive::SuccessionSummary& summary,
-                                    const ArchiverAddress& holder,
-                                    const Successions& answers) const {
-  if (summary.generation > 0 || !stops_.was_starting(summary.tenant, summary.succession))
-    return false;
+                                    const ArchiverAddress& holder, const Listings& answers) const {
+  const Successions::Record* record = successions_.find(summary.succession);
+  if (!record || record->generation > 0 || !record->was_starting) return false;
   const auto is_replayable = [&](const archive::SuccessionSummary& each) {
     return each.succession == summary.succession && each.replayable && !each.is_copy;
   };
@@ -103,9 +129,15 @@ bool SuccessionReplay::never_served(const archive::SuccessionSummary& summary,
 }
 
 // Of several guests that have had the name, it is the one that had it last.
-Outcome<> SuccessionReplay::choose_succession(const Successions& answers) {
+Outcome<> SuccessionReplay::choose_succession(const Listings& answers) {
   const archive::SuccessionSummary* newest = nullptr;
   ArchiverAddress holder;
+  // The register has the order of those that are recent, and needs no calendar for it.
+  const auto rank = [&](const archive::SuccessionSummary& summary) {
+    const Successions::Record* record = successions_.find(summary.succession);
+    const uint64_t number = record && !record->name.empty() ? record->number : 0;
+    return std::tuple(number, summary.born, summary.replayable);
+  };
   for (const auto& [archiver, summaries] : answers) {
     if (order_.succession && std::ranges::count(summaries, *order_.succession,
                                                 &archive::SuccessionSummary::succession) == 0)
@@ -113,8 +145,7 @@ Outcome<> SuccessionReplay::choose_succession(const Successions& answers) {
     for (const archive::SuccessionSummary& each : summaries) {
       if ((!order_.by.tenant.empty() && each.tenant != order_.by.tenant) ||
           each.succession != order_.succession.value_or(each.succession) ||
-          (newest &&
-           std::tie(each.born, each.replayable) <= std::tie(newest->born, newest->replayable))) {
+          (newest && rank(each) <= rank(*newest))) {
         continue;
       }
       if (!order_.succession && never_served(each, archiver, answers)) continue;
@@ -147,7 +178,7 @@ Outcome<> SuccessionReplay::choose_succession(const Successions& answers) {
       has_the_time |= own->has_the_time;
     }
   }
-  TERCET_TRY(check_witnesses(witnesses));
+  if (!archivers_.go_by_quorum()) TERCET_TRY(check_witnesses(witnesses));
   if (has_the_time) return {};
   return refuse(Refusal::Kind::kInvalid,
                 "the archive does not have {} as of that time: see --retention-hours", order_.name);
@@ -174,7 +205,10 @@ Outcome<> SuccessionReplay::check_witnesses(size_t count) const {
 }
 
 void SuccessionReplay::replay(Done<> done) {
-  const auto on_answers = [this, done = std::move(done)](const Successions& answers) {
+  if (archivers_.go_by_quorum())
+    return ask_for_heads({},
+                         [this, done](auto copies) { rank_replayers(std::move(copies), done); });
+  const auto on_answers = [this, done = std::move(done)](const Listings& answers) {
     Summaries summaries;
     members_.clear();
     for (const auto& [archiver, all] : answers) {
@@ -193,6 +227,10 @@ void SuccessionReplay::replay(Done<> done) {
 }
 
 void SuccessionReplay::seal(Done<> done) {
+  if (archivers_.go_by_quorum()) {
+    return ask_for_heads(generation_,
+                         [this, done](auto copies) { rank_replayers(std::move(copies), done); });
+  }
   poll_ = ArchiverPoll::ask(context_.loop, context_.network, members_,
                             archive::AskSeal{succession(), generation_}, kArchiverAnswerPatience,
                             [this, done = std::move(done)](const Summaries& granted) {
@@ -212,12 +250,19 @@ void SuccessionReplay::choose_replayers(const Summaries& summaries, const Done<>
   if (!has_quorum_ && order_.force)
     witnesses.insert(witnesses.end(), mere_copies.begin(), mere_copies.end());
   if (const Outcome<> enough = check_witnesses(witnesses.size()); !enough) return done(enough);
+  std::ranges::sort(witnesses, std::greater(), &Witnesses::value_type::second);
+  question_.at_least = witnesses.at(sure_copies_among(witnesses.size(), set_size_) - 1).second;
+  rank_replayers(std::move(witnesses), done);
+}
+
+void SuccessionReplay::rank_replayers(Outcome<Witnesses> copies, const Done<>& done) {
+  if (!copies) return done(tl::unexpected(copies.error()));
+  Witnesses& witnesses = *copies;
   // Among equals, each guest prefers another, so that a whole site's replays are spread.
   std::ranges::sort(witnesses, std::greater(), [&](const auto& witness) {
     return std::tuple(witness.second, !shunned_.contains(witness.first.id),
                       checksum(encode(witness.first.id, succession())));
   });
-  question_.at_least = witnesses.at(sure_copies_among(witnesses.size(), set_size_) - 1).second;
   if (replayed_ && longest_ >= witnesses.front().second &&
       std::ranges::count(witnesses, replayed_->source, &Witnesses::value_type::first) > 0) {
     return done({});
@@ -234,7 +279,7 @@ void SuccessionReplay::choose_replayers(const Summaries& summaries, const Done<>
 // A log that ends before the wanted time may be of an idle guest, or of an archiver that was down.
 // So it must be the longest of a quorum that has that time, or else reach the succession's end.
 void SuccessionReplay::find_end_of_that_time(const Done<>& done) {
-  const auto on_answers = [this, done](const Successions& answers) {
+  const auto on_answers = [this, done](const Listings& answers) {
     std::vector<archive::ReplayPoint> ends;
     for (const auto& [archiver, all] : answers) {
       const auto own =
@@ -255,14 +300,17 @@ void SuccessionReplay::find_end_of_that_time(const Done<>& done) {
 }
 
 void SuccessionReplay::ask_next_replayer(const Done<>& done) {
-  if (replayers_.empty())
-    return done(refuse(Refusal::Kind::kUndone, "{} cannot be replayed{}", order_.name, failures_));
+  if (replayers_.empty()) {
+    return done(refuse(Refusal::Kind::kUndone, "{} {}{}", order_.name,
+                       was_one_silent_ ? "has not been replayed" : kUnreplayable, failures_));
+  }
   const ArchiverAddress archiver = replayers_.back();
   replayers_.pop_back();
   poll_ = ArchiverPoll::ask(
       context_.loop, context_.network, {archiver}, question_, kReplayPatience,
       [this, done, archiver](const auto& answers) {
         const std::string failure = answers.empty() ? "no answer" : answers[0].second.failure;
+        was_one_silent_ |= answers.empty();
         if (failure.empty()) {
           replayed_ = {archiver, answers[0].second.spec};
           return done({});
@@ -275,26 +323,21 @@ void SuccessionReplay::ask_next_replayer(const Done<>& done) {
 
 RestoredFrom SuccessionReplay::restored_from() const {
   TERCET_CHECK(replayed_);
-  if (order_.until || !archivers_.keep_rosters()) return {last_born_, order_.until};
+  if (order_.until) return {last_born_, order_.until};
   return {last_born_, replayed_->spec.born};
 }
 
-GuestSpec SuccessionReplay::successor(bool has_moved) const {
-  TERCET_CHECK(replayed_);
-  GuestSpec spec = replayed_->spec;
+GuestSpec SuccessionReplay::successor(const RestoreVerdict& verdict) const {
+  GuestSpec spec = replayed();
   ArchiveSettings& settings = spec.archive.value;
   settings.succession = succession();
   settings.generation = generation_;
   settings.set = set_;
   settings.origin_source = replayed_->source;
-  settings.restored_as =
-      order_.until || has_moved || !has_quorum_ ? RestoredAs::kFork : RestoredAs::kContinuation;
-  // The hold of a `tercet stop --backup` ends with its guest.
-  if (settings.hold != Hold::kReview) settings.hold = Hold::kNone;
-  if (settings.restored_as == RestoredAs::kFork && !spec.allowed_calls.empty()) {
-    settings.hold = Hold::kReview;
-    settings.sent_in_review.clear();
-  }
+  const bool is_fork = verdict.kind == RestoreVerdict::Kind::kFork;
+  settings.restored_as = is_fork ? RestoredAs::kFork : RestoredAs::kContinuation;
+  settings.hold = verdict.hold;
+  if (is_fork) settings.sent_in_review.clear();
   return spec;
 }
 

@@ -4,8 +4,10 @@
 
 #pragma once
 
+#include "controller/commands/archive_head.h"
+#include "controller/recovery/restore_verdict.h"
 #include "controller/state/archiver_sets.h"
-#include "controller/state/recorded_stops.h"
+#include "controller/state/successions.h"
 
 namespace tercet::controller {
 
@@ -14,15 +16,16 @@ class SuccessionReplay {
  public:
   // An archiver that is `shunned` replays only if no other with as long a log can.
   SuccessionReplay(const cluster::Context& context, const ArchiverSets& archivers,
-                   const RecordedStops& stops, ArchiveRestore order, std::set<std::string> shunned)
+                   const Successions& successions, ArchiveRestore order,
+                   std::set<std::string> shunned)
       : context_(context),
         archivers_(archivers),
-        stops_(stops),
+        successions_(successions),
         order_(std::move(order)),
         shunned_(std::move(shunned)) {}
 
-  // Asks every archiver what it has under the name. `lost` had that in a former site.
-  void choose(std::optional<GuestId> lost, Done<> done);
+  // Asks every archiver what it has under the name.
+  void choose(Done<> done);
   // Has one with the longest log replay it, and keep the state for the hosts.
   void replay(Done<> done);
   // For a state that has not reached the hosts. Requires: can_replay_elsewhere().
@@ -38,8 +41,11 @@ class SuccessionReplay {
   uint64_t last_started() const { return last_started_; }
   // Whether most of `set` have answered choose() that they have nothing of the ordered succession.
   bool is_lost_by(const std::vector<ArchiverAddress>& set) const;
-  // Requires: it has replayed. If the guest `has_moved` on from a file, this one is a fork.
-  GuestSpec successor(bool has_moved) const;
+  // The rest require that it has replayed.
+  bool has_quorum() const { return has_quorum_; }
+  // The settings of the guest whose log that was.
+  const GuestSpec& replayed() const { return replayed_.value().spec; }
+  GuestSpec successor(const RestoreVerdict& verdict) const;
   RestoredFrom restored_from() const;
 
  private:
@@ -47,25 +53,28 @@ class SuccessionReplay {
     ArchiverAddress source;
     GuestSpec spec;
   };
-  using Successions = archive::ArchiverPoll::Answers<archive::AskSuccessions>;
+  using Listings = archive::ArchiverPoll::Answers<archive::AskSuccessions>;
   using Summaries = archive::ArchiverPoll::Answers<archive::AskSeal>;
   using Witnesses = std::vector<std::pair<ArchiverAddress, archive::ReplayPoint>>;
 
-  Outcome<> check_knows_every_namesake(const Successions& answers,
-                                       std::optional<GuestId> lost) const;
+  Outcome<> check_knows_every_namesake(const Listings& answers) const;
   bool never_served(const archive::SuccessionSummary& summary, const ArchiverAddress& holder,
-                    const Successions& answers) const;
-  Outcome<> choose_succession(const Successions& answers);
+                    const Listings& answers) const;
+  Outcome<> choose_succession(const Listings& answers);
+  // Asks the members for their heads, and calls `done` with those that have a copy.
+  void ask_for_heads(std::optional<uint64_t> seal, Done<Witnesses> done);
+  void rank_replayers(Outcome<Witnesses> copies, const Done<>& done);
+  // These two are for format 5.
   void go_by_roster(Done<> done);
+  void choose_replayers(const Summaries& summaries, const Done<>& done);
   void note_generations(const archive::SuccessionSummary& summary);
   Outcome<> check_witnesses(size_t count) const;
-  void choose_replayers(const Summaries& summaries, const Done<>& done);
   void find_end_of_that_time(const Done<>& done);
   void ask_next_replayer(const Done<>& done);
 
   const cluster::Context& context_;
   const ArchiverSets& archivers_;
-  const RecordedStops& stops_;
+  const Successions& successions_;
   const ArchiveRestore order_;
   const std::set<std::string> shunned_;
   std::string set_;
@@ -73,7 +82,8 @@ class SuccessionReplay {
   std::vector<ArchiverAddress> members_;    // Of the set. Those that are silent are left out.
   std::vector<ArchiverAddress> strangers_;  // Members that are not known to be on its Roster.
   std::set<std::string> empty_handed_;
-  bool has_quorum_ = false;  // Of witnesses. Otherwise it was forced.
+  // Most archivers vouch for a head, which the replayers reach. Otherwise it was forced.
+  bool has_quorum_ = false;
   uint64_t generation_ = 0;
   uint64_t last_started_ = 0;
   WallTime last_born_;
@@ -81,6 +91,7 @@ class SuccessionReplay {
   std::vector<ArchiverAddress> replayers_;  // Yet to be tried, the best last.
   archive::ReplayPoint longest_;            // Of any log, when those were chosen.
   std::string failures_;
+  bool was_one_silent_ = false;  // Of the replayers.
   std::optional<Replayed> replayed_;
   std::unique_ptr<archive::ArchiverPoll> poll_;
 };

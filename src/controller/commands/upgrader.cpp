@@ -36,12 +36,6 @@ bool has_taken_over(const UpgradeOrder& order, const GuestRecord& record) {
   return std::ranges::count(record.upgrade_nonces, nonce_of(order)) != 0;
 }
 
-bool lacks_token_of(const UpgradeOrder& order, const GuestSpec& spec) {
-  const std::string& wanted = order.upgrade.to.caller_token_hash;
-  return wanted != order.from.caller_token_hash && wanted != spec.caller_token_hash &&
-         std::ranges::count(caller_token_hashes(spec), wanted) == 0;
-}
-
 // KeptSpecs mends that, unless etcd was lost before any seat had heard how the upgrade ended.
 bool is_behind(const Guest& guest) {
   const GuestSpec& spec = guest.record.spec;
@@ -50,34 +44,6 @@ bool is_behind(const Guest& guest) {
   if (last.failure.empty()) return last.number > spec.revision;
   // The last was undone, but one before it that etcd does not know of may have taken over.
   return last.number > std::max(last_ended_upgrade(spec), guest.record.upgraded.number) + 1;
-}
-
-// `upgrade` has the cluster's format. The guest's replicas take that a little later.
-Outcome<> fit_to_format(Upgrade& upgrade, Format least_format, const Guest& guest) {
-  using format_rules::upgrades_by_stated_steps;
-  const UpgradeTerms terms = upgrade.terms.value;
-  const bool has_terms = upgrades_by_stated_steps(upgrade.to.format);
-  const bool needs_terms = terms.done_at != DoneAt::kBlock || terms.time_limit > 0ns;
-  if (least_format > upgrade.to.format || (needs_terms && !has_terms)) {
-    return refuse(Kind::kUndone,
-                  "{} a later format than this cluster's {}: the operator must first finish moving "
-                  "it to the new release",
-                  needs_terms ? "--done-at and --time-limit need" : "the module needs",
-                  number_of(upgrade.to.format));
-  }
-  if (!has_terms && terms.keeps_running && !terms.discards_memory && !upgrade.force &&
-      !needs_restart(revision_of(guest.record.spec), upgrade.to)) {
-    return refuse(Kind::kUndone,
-                  "until this cluster has format {}, a new setting restarts the program. If its "
-                  "memory may go, give --discard-memory",
-                  number_of(upgrades_by_stated_steps.first));
-  }
-  if (!has_terms) upgrade.terms = {};
-  if (has_terms &&
-      !upgrades_by_stated_steps(std::max(guest.assignment().format, guest.record.spec.format)))
-    return refuse(Kind::kNotYet, "{} has yet to take the cluster's format: try again",
-                  guest.name());
-  return {};
 }
 
 tl::unexpected<Refusal> was_stopped(const UpgradeOrder& order) {
@@ -123,7 +89,7 @@ std::vector<uint64_t> Upgrader::past_orders(GuestId id) const {
 
 void Upgrader::deliver_module(Place caller) {
   const Guest* guest = state_.find(caller->order.from.id);
-  if (!guest || !modules_.are_on_hosts()) return place_order(caller);
+  if (!guest) return place_order(caller);
   const std::vector<HostId> seats = guest->assignment().seat_hosts();
   modules_.courier().deliver({{caller->order.upgrade.to.module},
                               seats,
@@ -169,12 +135,6 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
   if (spec.caller_token_hash != order.from.caller_token_hash) {
     return refuse(Kind::kNotYet, "the callers' token of {} has just changed: try again", spec.name);
   }
-  if (const Result<> room =
-          check_room_for_token(order.upgrade.to.caller_token_hash, record.assignment.known_tokens,
-                               record.assignment.format);
-      !room && !order.caller_token.empty()) {
-    return refuse(Kind::kConflict, "{}", room.error().message);
-  }
   if (spec.retired.size() >= kMaxRetiredModules) {
     return refuse(Kind::kNotYet, "{} has had too many modules of late: try again", spec.name);
   }
@@ -185,7 +145,16 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
       std::max({record.upgraded.number, last_ended_upgrade(spec), reported}) + 1;
   spec.upgrade->to.format = std::max(
       {state_.format(), spec.format, guest->report ? guest->report->format : kOldestFormat});
-  TERCET_TRY(fit_to_format(*spec.upgrade, order.least_format, *guest));
+  if (order.least_format > spec.upgrade->to.format) {
+    return refuse(Kind::kUndone,
+                  "the {} needs a later format than this cluster's {}: the operator must first "
+                  "finish moving it to the new release",
+                  order.upgrade.to.calls.value.feed.value.empty() ? "module" : "feed",
+                  number_of(spec.upgrade->to.format));
+  }
+  // Format 5 would run two programs at once, and no SDK tells it of their locks any more.
+  if (!format_rules::awaits_rest(spec.upgrade->to.format))
+    spec.upgrade->to.calls.value.overlap = false;
   spec.upgrade->nonce = nonce_of(order);
   if (!spec.first_revision) spec.first_revision = revision_of(spec);
   record.upgrade_id = order.id;
@@ -202,8 +171,6 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
   if (const Result<> valid = check_spec(next); !valid) {
     return refuse(Kind::kInvalid, "{}", valid.error().message);
   }
-  if (const Result<> fits = check_fits_format(next, next.format); !fits)
-    return refuse(Kind::kConflict, "{}", fits.error().message);
   if (!next.secrets.value.empty() && spec.env_key.value.empty()) {
     if (!spec.env_key_hash.value.empty())
       return refuse(Kind::kNotYet, "the controller has yet to get the key of {}: try again",
@@ -237,8 +204,8 @@ Outcome<> Upgrader::check_slips(const Guest& guest) const {
 }
 
 Outcome<> Upgrader::check_room(const Guest& guest, const GuestSpec& next, bool by_tenant) const {
-  const placement::Demand now = start_of(guest.record.spec).demand;
-  const placement::Demand then = start_of(next).demand;
+  const placement::Demand now = start_of(guest.record.spec, guest.record.keys_went_to_disk).demand;
+  const placement::Demand then = start_of(next, guest.record.keys_went_to_disk).demand;
   const placement::Demand more{then.memory_mib - now.memory_mib, then.mips - now.mips,
                                then.disk_mib - now.disk_mib};
   for (const placement::Place place : state_.fleet().footprint(guest.id()).places()) {
@@ -257,7 +224,8 @@ Outcome<> Upgrader::check_room(const Guest& guest, const GuestSpec& next, bool b
     }
   }
   placement::Footprint larger = state_.fleet().footprint(guest.id());
-  larger.demand = then;
+  larger.demand = start_of(next).demand;
+  larger.growth = growth_of(next, guest.record.keys_went_to_disk);
   const GuestSpec upgraded = revised(next, next.upgrade->to);
   const bool grows = more.memory_mib > 0 || more.disk_mib > 0 ||
                      (upgraded.asks_for_four_replicas.value && !next.asks_for_four_replicas.value);
@@ -279,7 +247,7 @@ void Upgrader::place_order(Place caller) {
     if (!record) return finish(caller, tl::unexpected(record.error()));
     context_.log(
         fmt::format("{}: upgrade {} is ordered", guest->name(), record->spec.upgrade->to.number));
-    state_.revise(*record, record->assignment, caller->order.caller_token);
+    state_.revise(*record, record->assignment);
     slip_paid_at_[guest->id()] = context_.loop.now() + record->spec.timing.slip_refill;
     const Revision& to = record->spec.upgrade->to;
     actions_.note(caller->order.by, {"upgrade", guest->name(), guest->tenant(),
@@ -372,13 +340,6 @@ void Upgrader::answer_if_ended(Place caller) {
   }
   // If the guest was held, a new epoch has yet to begin.
   if (!guest->report || guest->is(GuestState::kRecovering)) return;
-  if (lacks_token_of(caller->order, guest->record.spec)) {
-    return finish_once_committed(
-        caller, refuse(Kind::kUndone,
-                       "{} was upgraded, but not with the callers' token that you gave: another "
-                       "was set meanwhile, or etcd was restored. See `tercet caller-token`",
-                       guest->name()));
-  }
   finish_once_committed(caller, reporter_.describe(*guest));
 }
 

@@ -12,8 +12,8 @@ namespace tercet::controller {
 using namespace cluster;
 
 Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& detector,
-               const LineageMemory& memory, LastingRecords& lasting, const HouseCheck& house_check,
-               PulseRecord pulse, Store::Revision term)
+               const HouseCheck& house_check, PulseRecord pulse, Store::Revision term,
+               const Start& start)
     : context_(context),
       mirror_(mirror),
       detector_(detector),
@@ -26,48 +26,51 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
               .on_deposed = [this] { deposed_ = true; }}),
       actions_(context, mirror, chain_),
       state_(context, mirror, chain_),
-      lasting_(context, lasting, chain_),
+      replicator_(context, {mirror, chain_, state_, archivers_, register_,
+                            std::bind_front(&Format5Records::was_read, &format5_),
+                            start.expects_archivers, start.trusts_etcd}),
       health_(std::bind_front(&FailureDetector::status_of, &detector), state_.fleet()),
       defragmenter_(context, state_, health_),
       standbys_(context, state_, health_),
-      seats_(context, state_, health_, defragmenter_, standbys_, repairs_),
+      seats_(context, state_, health_, defragmenter_, standbys_, repairs_, successions_),
       transfers_(context.loop, state_, detector),
       gateways_(context, state_, health_, detector, repairs_),
-      modules_(context, mirror, detector, chain_, state_, term),
-      quotas_(context, mirror, chain_, state_, lasting_),
-      names_(context, mirror, chain_, state_, lasting_),
+      modules_(context, detector, state_),
+      quotas_(context, state_, register_),
+      names_(context, state_, register_),
       quarantine_(context, {mirror, chain_, state_, health_, names_, actions_}),
       damaged_(mirror),
       shares_(context, mirror, chain_, state_, quotas_),
       stopper_(context, {detector, chain_, state_, gateways_, names_, shares_, actions_, archivers_,
-                         backups_, health_, stops_}),
+                         successions_, health_, replicator_}),
       env_keys_(context, {detector, state_, modules_.courier()}),
-      deadlines_(context, mirror, chain_, state_),
+      timing_(context, mirror, chain_, state_),
       kept_specs_(context, mirror, detector, state_, modules_),
       deployer_(context, detector, chain_, state_, modules_,
-                {backups_, quotas_, names_, shares_, deadlines_, kept_specs_, formats_, stopper_,
+                {successions_, quotas_, names_, shares_, timing_, kept_specs_, formats_, stopper_,
                  archivers_, rebuilder_, house_check, withdrawals_},
                 health_, defragmenter_, standbys_, actions_),
-      kept_(context, mirror, state_, memory, stops_),
-      rebuilder_(context, {mirror, detector, chain_, state_, health_, modules_, actions_, memory,
-                           archivers_, lasting_, stops_, kept_}),
+      kept_(context, mirror, state_, format5_),
+      rebuilder_(context, {mirror, detector, chain_, state_, health_, modules_, actions_,
+                           successions_, kept_}),
       sweeper_(context, mirror),
-      formats_(context, mirror, state_, rebuilder_),
+      formats_(context, mirror, state_, rebuilder_, replicator_, archivers_),
       reporter_(context, mirror, detector, chain_, state_, health_, seats_, kept_, shares_,
-                damaged_),
+                damaged_, replicator_),
       waiters_(context.loop, state_, reporter_),
       upgrader_(context, chain_, state_, modules_, quotas_, archivers_, reporter_, actions_),
-      commands_(context,
-                {mirror, detector, chain_, state_, health_, seats_, gateways_, deployer_, stopper_,
-                 backups_, kept_, quotas_, waiters_, actions_, quarantine_, lasting_, archivers_}) {
+      commands_(context, {mirror, detector, chain_, state_, health_, seats_, gateways_, deployer_,
+                          stopper_, successions_, kept_, quotas_, waiters_, actions_, quarantine_,
+                          register_, archivers_}) {
+  register_.on_taken(std::bind_front(&Leader::follow_register, this));
   detector.begin_term(
       term, {.on_change = std::bind_front(&Leader::follow_node, this),
              .on_reports = std::bind_front(&Leader::take_reports, this),
              .on_mark = std::bind_front(&ClusterState::note_saved, &state_),
              .on_quiesced = std::bind_front(&Leader::take_quiesced, this),
              .on_holdings = std::bind_front(&Leader::take_holdings, this),
-             .on_chunk = std::bind_front(&Leader::take_chunk, this),
-             .on_module_report = std::bind_front(&ModuleCourier::on_report, &modules_.courier()),
+             .on_chunk = [this](const HostId&, const Chunk& chunk) { env_keys_.on_chunk(chunk); },
+             .on_module_report = std::bind_front(&Leader::take_module_report, this),
              .on_module_link = std::bind_front(&ModuleCourier::serve, &modules_.courier()),
              .on_transfers = std::bind_front(&TransferTally::hear, &transfers_),
              .on_let_go = std::bind_front(&Leader::pass_on, this),
@@ -103,13 +106,13 @@ bool Leader::is_out_of_touch() const {
 void Leader::end() {
   archive_restorer_.fail_all({Refusal::Kind::kUnavailable,
                               "the leader changed meanwhile: see `tercet status` for the outcome"});
-  site_restorer_.cancel({Refusal::Kind::kNotLeader, "the leader has changed: try again"});
   deployer_.cancel_all({Refusal::Kind::kNotLeader, "the leader has changed: try again"});
   stopper_.fail_all({Refusal::Kind::kNotLeader, "the leader has changed: try again"});
   upgrader_.fail_all({Refusal::Kind::kUnavailable,
                       "the leader changed meanwhile: see `tercet status` for the outcome"});
   rebuilder_.cancel({Refusal::Kind::kNotLeader, "the leader has changed: try again"});
   chain_.fail_waiters();
+  replicator_.fail_waiters();
   waiters_.fail_all({Refusal::Kind::kUnavailable,
                      "the leader changed meanwhile: see `tercet status` for the outcome"});
 }
@@ -120,6 +123,10 @@ Outcome<> Leader::check_writable() const {
       Refusal::Kind::kUnavailable,
       "etcd does not answer or refuses{}, so nothing can be changed: guests serve on meanwhile",
       chain_.why_not());
+}
+
+void Leader::raise_format_if_due() {
+  if (decides()) formats_.tick();
 }
 
 bool Leader::decides() const { return ready_ && !deposed_ && !chain_.stalled(); }
@@ -140,31 +147,40 @@ void Leader::tick() {
   ready_ = ready_ || (quarantine_.has_surveyed() &&
                       (now - elected_at_ >= timings::kMessageDelay || has_heard_everybody()));
 
+  tick_register(now);
   if (decides()) {
+    const bool is_open = replicator_.check_open().has_value();
+    if (now >= next_census_) {
+      next_census_ = now + 1s;
+      stopper_.unlist_those_that_have_ended();
+    }
     repairs_.review(state_.observe(health_));
     seats_.assess();
     quarantine_.tick();
     env_keys_.tick();
     formats_.tick();
+    state_.directory().tick();
     kept_specs_.tick();
     kept_.tick();
-    rebuilder_.tick();
+    if (is_open) site_restorer_.tick(archive_restorer_.is_at_work());
+    if (is_open) rebuilder_.tick();
     withdrawals_.tick();
     stopper_.tick();
-    gateways_.tick();
+    if (replicator_.check_hands_over()) gateways_.tick();
     seats_.tick();
     health_.set_repairs_congested(repairs_.is_congested());
-    deployer_.tick();
+    if (is_open) deployer_.tick();
     defragmenter_.tick();
     standbys_.tick();
     modules_.tick();
-    names_.tick();
+    if (is_open) names_.tick();
     shares_.tick();
-    deadlines_.tick();
+    timing_.tick();
     sweeper_.tick();
     archivers_.tick();
-    archive_restorer_.tick();
-    site_restorer_.tick(archive_restorer_.is_at_work());
+    for (const std::string& key : archivers_.spent_forgettings())
+      chain_.amend({{key, std::nullopt}});
+    if (is_open) archive_restorer_.tick();
   } else if (chain_.stuck()) {
     deployer_.cancel_all(check_writable().error());
     stopper_.withdraw_all(check_writable().error());
@@ -180,6 +196,26 @@ void Leader::tick() {
   chain_.tick();
 }
 
+// It does not wait for the nodes to be heard, so that the claim is made by then.
+void Leader::tick_register(RealTime now) {
+  if (deposed_) return;
+  format5_.tick();
+  replicator_.advance();
+  successions_.tick();
+  if (!replicator_.is_claimed() || std::exchange(was_claimed_, true)) return;
+  next_census_ = now;
+  chain_.note_register_is_claimed();
+}
+
+void Leader::follow_register(const std::string& key) {
+  successions_.follow(key);
+  withdrawals_.follow(key);
+  names_.follow(key);
+  quotas_.follow(key);
+  site_restorer_.on_news();
+  next_census_ = context_.loop.now();
+}
+
 void Leader::follow(const std::vector<Store::Item>& changes) {
   // Whatever was written together with the pulse is a leader's, and need not be parsed.
   std::set<Store::Revision> by_a_leader;
@@ -188,12 +224,10 @@ void Leader::follow(const std::vector<Store::Item>& changes) {
   }
   for (const Store::Item& item : changes) {
     damaged_.on_changed(item);
-    withdrawals_.follow(item);
-    kept_.follow(item);
-    names_.follow(item.key);
-    quotas_.follow(item);
-    backups_.follow(item.key);
     if (by_a_leader.contains(item.modified)) continue;
+    register_.follow(item);
+    state_.directory().doubt(item.key);
+    format5_.follow(item);
     for (const std::string* prefix : {&keys::kGuests, &keys::kSpecs}) {
       if (item.key.starts_with(*prefix)) quarantine_.on_changed(item.key.substr(prefix->size()));
     }
@@ -259,38 +293,49 @@ void Leader::pass_on(const cluster::LetGo& let_go) {
   detector_.send(Role::kGateway, guest->assignment().gateway.value, let_go);
 }
 
+// A leader that may have been deposed must not have a copy deleted: another may have given it a
+// use.
+void Leader::take_module_report(const HostId& from, const ModuleReport& report) {
+  if (report.state != ModuleReport::State::kUnused || is_confirmed())
+    modules_.courier().on_report(from, report);
+}
+
 void Leader::take_holdings(const HostId& from, const Holdings& holdings) {
   rebuilder_.on_holdings(from, holdings);
   kept_specs_.on_holdings(from, holdings);
-}
-
-void Leader::take_chunk(const HostId& from, const Chunk& chunk) {
-  rebuilder_.on_chunk(from, chunk);
-  kept_specs_.on_chunk(from, chunk);
-  env_keys_.on_chunk(chunk);
 }
 
 // Hosts first: a gateway that is told of a learner calls it at once.
 void Leader::tell_followers(const std::vector<Store::Write>& writes, Store::Revision revision) {
   detector_.note_commit(revision, chain_.led_at());
   env_keys_.on_commit(writes);
-  lasting_.on_commit(writes, revision);
+  const archive::RegisterMark before = register_.mark();
+  register_.on_commit(writes, revision);
+  if (register_.mark() != before) replicator_.advance();
+  state_.directory().on_commit(writes);
+  const bool has_directory = state_.directory().is_whole();
   std::map<HostId, News> for_hosts;
+  std::map<GatewayId, News> for_owners;
   std::optional<News> for_gateways;
   for (const auto& [key, value] : writes) {
     News* news = nullptr;
     if (const auto host = keys::host_of_replica_config(key)) {
       news = &for_hosts.try_emplace(*host, News{revision}).first->second;
-    } else if (key.starts_with(keys::kRoutes)) {
+    } else if (const auto owner = keys::gateway_of_owned(key); owner && value) {
+      news = &for_owners.try_emplace(*owner, News{revision}).first->second;
+    } else if (key.starts_with(has_directory ? keys::kDirectory : keys::kRoutes)) {
       news = for_gateways ? &*for_gateways : &for_gateways.emplace(News{revision});
     }
     if (news && value) news->records.push_back({key, value, revision});
   }
   for (const auto& [id, news] : for_hosts) detector_.tell(Role::kHost, {id.value}, news);
+  // A gateway's heartbeats do not say how far it has followed these.
+  for (const auto& [id, news] : for_owners) detector_.send(Role::kGateway, id.value, news);
   if (for_gateways) tell_gateways(*for_gateways);
 }
 
-// Only its owner needs a guest's record in a hurry, unless it has new settings or a new gateway.
+// In format 5, every gateway follows every record. But only its owner needs one in a hurry, unless
+// it has new settings or a new gateway.
 void Leader::tell_gateways(const News& news) {
   News for_all{news.revision};
   std::map<GatewayId, News> for_owners;

@@ -11,10 +11,10 @@
 #include "controller/commands/format_raiser.h"
 #include "controller/commands/stopper.h"
 #include "controller/commands/upgrader.h"
-#include "controller/reconcile/deadline_keeper.h"
 #include "controller/reconcile/gateway_reconciler.h"
 #include "controller/reconcile/seat_reconciler.h"
 #include "controller/reconcile/standby_keeper.h"
+#include "controller/reconcile/timing_keeper.h"
 #include "controller/reconcile/tombstone_sweeper.h"
 #include "controller/reconcile/transfer_tally.h"
 #include "controller/recovery/kept_replicas.h"
@@ -26,10 +26,16 @@ namespace tercet::controller {
 
 class Leader {
  public:
+  // See RegisterReplicator::Parts.
+  struct Start {
+    bool expects_archivers;
+    bool trusts_etcd;
+  };
+
   // The election wrote `pulse` at revision `term`.
   Leader(const cluster::Context& context, const cluster::Mirror& mirror, FailureDetector& detector,
-         const cluster::LineageMemory& memory, cluster::LastingRecords& lasting,
-         const HouseCheck& house_check, cluster::PulseRecord pulse, Store::Revision term);
+         const HouseCheck& house_check, cluster::PulseRecord pulse, Store::Revision term,
+         const Start& start);
   ~Leader();
 
   Store::Revision term() const { return term_; }
@@ -52,6 +58,10 @@ class Leader {
   const ActionLog& actions() const { return actions_; }
   // Ask this before giving a command.
   Outcome<> check_writable() const;
+  // A new cluster is of format 5 until a host has joined. Its first command needs the register too.
+  void raise_format_if_due();
+  RegisterReplicator& replicator() { return replicator_; }
+  const Register& records() const { return register_; }
   CommandHandler& commands() { return commands_; }
   Withdrawals& withdrawals() { return withdrawals_; }
   Quotas& quotas() { return quotas_; }
@@ -68,11 +78,13 @@ class Leader {
   void take_quiesced(const cluster::Hello& from, const cluster::Quiesce& quiesced);
   void take_unreached(const GatewayId& from, const cluster::UnreachedHosts& unreached);
   void pass_on(const cluster::LetGo& let_go);
+  void take_module_report(const HostId& from, const cluster::ModuleReport& report);
   void take_holdings(const HostId& from, const cluster::Holdings& holdings);
-  void take_chunk(const HostId& from, const cluster::Chunk& chunk);
   const Guest* find_owned(const cluster::Hello& by, GuestId id) const;
   void tell_followers(const std::vector<Store::Write>& writes, Store::Revision revision);
   void tell_gateways(const cluster::News& news);
+  void follow_register(const std::string& key);
+  void tick_register(RealTime now);
   bool has_heard_everybody() const;
   bool decides() const;
 
@@ -85,15 +97,20 @@ class Leader {
   RealTime ticked_at_;
   RealTime waking_until_;
   RealTime next_calendar_;
+  RealTime next_census_;  // Of the guests that have ended.
+  bool was_claimed_ = false;
   bool ready_ = false;
   bool deposed_ = false;
 
   CommitChain chain_;
   ActionLog actions_;
   ClusterState state_;
-  LastingWriter lasting_;
-  Withdrawals withdrawals_{context_, mirror_, state_, lasting_};
-  RecordedStops stops_{state_, lasting_};
+  ArchiverSets archivers_{context_, mirror_, state_};
+  Register register_{context_, mirror_, chain_};
+  RegisterReplicator replicator_;
+  Successions successions_{context_, state_, register_, replicator_};
+  Withdrawals withdrawals_{context_, mirror_, state_, register_};
+  Format5Records format5_{context_, {mirror_, chain_, state_, archivers_, register_, successions_}};
   Health health_;
   RepairQueue repairs_;
   Defragmenter defragmenter_;
@@ -107,11 +124,9 @@ class Leader {
   Quarantine quarantine_;
   DamagedRecords damaged_;
   SlipShares shares_;
-  ArchiverSets archivers_{context_, mirror_, state_};
-  FinalBackups backups_{context_, mirror_, chain_, lasting_};
   Stopper stopper_;
   EnvKeyKeeper env_keys_;
-  DeadlineKeeper deadlines_;
+  TimingKeeper timing_;
   KeptSpecs kept_specs_;
   Deployer deployer_;
   KeptReplicas kept_;
@@ -122,11 +137,10 @@ class Leader {
   ServingWaiters waiters_;
   Upgrader upgrader_;
   CommandHandler commands_;
-  SiteRestorer site_restorer_{context_, {mirror_, chain_, state_, archivers_, lasting_}};
-  ArchiveRestorer archive_restorer_{
-      context_,
-      {mirror_, chain_, state_, archivers_, kept_specs_, stopper_, deployer_, waiters_, backups_,
-       site_restorer_, stops_, modules_.courier(), health_}};
+  SiteRestorer site_restorer_{context_, mirror_, chain_, successions_};
+  ArchiveRestorer archive_restorer_{context_,
+                                    {mirror_, chain_, state_, archivers_, kept_specs_, stopper_,
+                                     deployer_, waiters_, successions_, modules_.courier()}};
 };
 
 }  // namespace tercet::controller

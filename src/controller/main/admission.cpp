@@ -15,8 +15,11 @@
 #include "common/model/caller_identity.h"
 #include "common/spec/data_quota.h"
 #include "controller/commands/host_name.h"
+#include "controller/commands/shard_checks.h"
+#include "controller/main/feed_admission.h"
 #include "controller/main/module_check.h"
 #include "controller/main/partner_admission.h"
+#include "controller/recovery/restore_verdict.h"
 #include "controller/state/quotas.h"
 #include "guest/replica/state_export.h"
 #include "node/core/credentials.h"
@@ -201,6 +204,8 @@ Result<Revision> make_revision(const api::UpgradeRequest& asked, const GuestSpec
     if (!token) return fail("{}. no_caller_token lets anyone call", token.error().message);
     next.caller_token_hash = node::hash_token(*token);
   }
+  if (next.caller_token_hash != guest.caller_token_hash)
+    return fail("an upgrade does not change the callers' token: use `tercet caller-token`");
   if (asked.credential_headers || asked.ignored_headers || asked.key_scope) {
     const KeyHeaders now = key_headers_of(guest);
     next.key_headers.value = {asked.credential_headers.value_or(now.compared),
@@ -216,18 +221,8 @@ Result<Revision> make_revision(const api::UpgradeRequest& asked, const GuestSpec
   return next;
 }
 
-// An upgrade that names nothing is a wish for a restart.
-bool names_a_setting(const api::UpgradeRequest& asked) {
-  const api::UpgradeRequest bare{.id = asked.id,
-                                 .force = asked.force,
-                                 .discard_memory = asked.discard_memory,
-                                 .done_at = asked.done_at,
-                                 .time_limit_s = asked.time_limit_s};
-  return asked.fields() != bare.fields();
-}
-
 Result<UpgradeTerms> make_terms(const api::UpgradeRequest& asked, bool has_new_module) {
-  UpgradeTerms terms{.keeps_running = !has_new_module && names_a_setting(asked),
+  UpgradeTerms terms{.keeps_running = !has_new_module && asked.names_a_setting(),
                      .discards_memory = asked.discard_memory};
   TERCET_TRY(choose(terms.done_at, asked.done_at, api::kDoneAt));
   if (!asked.time_limit_s) return terms;
@@ -241,19 +236,24 @@ Result<UpgradeTerms> make_terms(const api::UpgradeRequest& asked, bool has_new_m
 // Only the file of `tercet stop --backup` lacks nothing, and earlier formats had no such files.
 void mark_as_restored(Deployment& deployment, Format written_in, bool continues) {
   ArchiveSettings& settings = deployment.spec.archive.value;
-  deployment.spec.format = deployment.least_format = written_in;
+  deployment.least_format = written_in;
+  deployment.spec.format = std::max(written_in, kOldestFormat);  // That of its trial.
+  const RestoreVerdict verdict =
+      judge_restore({.reaches_head = continues && format_rules::has_archive(written_in),
+                     .has_every_reply = true,
+                     .is_chosen_moment = true,
+                     .may_call = !deployment.spec.allowed_calls.empty()});
   settings.restored_as =
-      continues && format_rules::has_archive(written_in) ? RestoredAs::kMove : RestoredAs::kFork;
-  if (!settings.knows_its_past() && !deployment.spec.allowed_calls.empty())
-    settings.hold = Hold::kReview;
-  deployment.waives_review = continues;
+      verdict.kind == RestoreVerdict::Kind::kFork ? RestoredAs::kFork : RestoredAs::kMove;
+  settings.hold = verdict.hold;
 }
 
 }  // namespace
 
 Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual) {
-  const Result<Timing> timing = paced(usual, asked);
+  Result<Timing> timing = paced(usual, asked);
   TERCET_TRY(timing);
+  timing->deadline_is_fixed = asked.deadline_ms.has_value();
   GuestSpec spec{.name = asked.name,
                  .tenant = asked.tenant,
                  .env = asked.env,
@@ -284,6 +284,7 @@ Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual
   TERCET_TRY(change_partners(asked.partners, spec));
   TERCET_TRY(http::check_idempotent_origins(asked.idempotent_origins, asked.allowed_calls));
   TERCET_TRY(choose_replicas(spec.asks_for_four_replicas.value, asked.replicas));
+  spec.shard = {asked.shard};
   spec.idempotent_origins = {asked.idempotent_origins};
   if (!asked.caller_token.empty()) {
     const Result<std::string> token = api::clean_token("caller_token", asked.caller_token);
@@ -299,10 +300,7 @@ Result<Timing> paced(Timing timing, const api::Pacing& pacing) {
   if (pacing.tick_ms) TERCET_TRY(convert(timing.tick, "the tick", *pacing.tick_ms));
   if (pacing.delay_ms) TERCET_TRY(convert(timing.delay, "the delay", *pacing.delay_ms));
   if (pacing.grace_ms) TERCET_TRY(convert(timing.grace, "the grace", *pacing.grace_ms));
-  if (pacing.deadline_ms) {
-    TERCET_TRY(convert(timing.deadline, "the deadline", *pacing.deadline_ms));
-    timing.deadline_is_fixed = true;
-  }
+  if (pacing.deadline_ms) TERCET_TRY(convert(timing.deadline, "the deadline", *pacing.deadline_ms));
   timing.slip_burst = pacing.slip_burst.value_or(timing.slip_burst);
   if (pacing.slip_refill_ms) {
     TERCET_TRY(convert(timing.slip_refill, "the refill of slips", *pacing.slip_refill_ms));
@@ -355,6 +353,8 @@ Outcome<Deployment> admit(ByteView body, const Applicant& applicant,
     deployment->doubt_left =
         from_milliseconds(1000 * std::clamp(*provenance.doubt_left_s, -kMostSeconds, kMostSeconds));
   }
+  if (const Result<> valid = check_shard(deployment->spec); !valid)
+    return refuse(Kind::kInvalid, "{}", valid.error().message);
   if (const Result<> valid = check_key_headers(deployment->spec); !valid)
     return refuse(Kind::kInvalid, "{}", valid.error().message);
   TERCET_TRY(check_may_unpack(deployment->spec, applicant));
@@ -362,7 +362,9 @@ Outcome<Deployment> admit(ByteView body, const Applicant& applicant,
       check_module(deployment->wasm, deployment->spec, origin ? ByteView(*origin) : "");
   TERCET_TRY(checked);
   deployment->spec.program_size = checked->program_size;
-  deployment->least_format = std::max(deployment->least_format, checked->least_format);
+  deployment->least_format = std::max({deployment->least_format, checked->least_format,
+                                       least_format_for_feed(deployment->spec.calls.value)});
+  if (asked.shard) deployment->least_format = std::max(deployment->least_format, Format::kSixth);
   deployment->spec.inherited_key_seed = {to_hex(checked->key_seed)};
   deployment->caller_token = api::clean_token({}, asked.caller_token).value_or("");
   return std::move(*deployment);
@@ -394,9 +396,9 @@ Outcome<UpgradeOrder> admit_upgrade(ByteView body, const Applicant& applicant,
       make_terms(asked, !wasm->empty() && to_hex(sha256(*wasm)) != guest.module);
   if (!terms) return refuse(Kind::kInvalid, "{}", terms.error().message);
   UpgradeOrder order{asked.id.empty() ? node::draw_token() : asked.id, guest, {*next, asked.force}};
-  order.caller_token = api::clean_token({}, asked.caller_token.value_or("")).value_or("");
   order.upgrade.terms = {*terms};
   order.wasm = std::move(*wasm);
+  order.least_format = least_format_for_feed(next->calls.value);
   // The module that it has was tried when it came. The replicas find out whether it still fits.
   if (order.wasm.empty()) return order;
   GuestSpec alone = revised(guest, *next);
@@ -406,7 +408,7 @@ Outcome<UpgradeOrder> admit_upgrade(ByteView body, const Applicant& applicant,
   const Outcome<CheckedModule> checked = check_module(order.wasm, alone);
   TERCET_TRY(checked);
   order.upgrade.to.program_size = checked->program_size;
-  order.least_format = checked->least_format;
+  order.least_format = std::max(order.least_format, checked->least_format);
   return order;
 }
 

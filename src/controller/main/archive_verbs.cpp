@@ -11,6 +11,7 @@ void serve_archive_verbs(ManagementApi& api, GuestVerbs& guests) {
     if (!guests.lets_in(call)) return;
     ArchiveRestore order{
         .name = call.name, .replace = asked.replace, .force = asked.force, .by = call.by};
+    order.accepts_loss = asked.accept_loss;
     if (asked.succession != 0) order.succession = GuestId{asked.succession};
     if (asked.until) {
       const double now = to_seconds(api.node().loop().wall_time().time_since_epoch());
@@ -36,8 +37,11 @@ void serve_archive_verbs(ManagementApi& api, GuestVerbs& guests) {
   api.serve(verbs::kBeginReview, [=](auto& call) {
     change_hold(call, HoldChange::begin(Hold::kStopping), call.request.holder, call.request.holder);
   });
-  api.serve(verbs::kEndReview,
-            [=](auto& call) { change_hold(call, HoldChange::release(), call.request.holder, {}); });
+  api.serve(verbs::kEndReview, [=](auto& call) {
+    const std::string& holder = call.request.holder;
+    change_hold(call, holder.empty() ? HoldChange::release() : HoldChange::end(), holder, {});
+  });
+  api.serve(verbs::kSalvage, [=](auto& call) { change_hold(call, HoldChange::salvage(), {}, {}); });
   api.serve(verbs::kAcceptKeys,
             [=](auto& call) { change_hold(call, HoldChange::accept_keys(), {}, {}); });
   api.serve(verbs::kRestorable, [&](auto& call) {
@@ -58,8 +62,7 @@ void serve_archive_verbs(ManagementApi& api, GuestVerbs& guests) {
       done(lost.map([](const std::vector<ArchivedGuest>& all) {
         std::vector<api::ArchivedGuestView> views;
         views.reserve(all.size());
-        for (const ArchivedGuest& each : all)
-          views.push_back({each.name, each.succession.value, each.was_superseded});
+        for (const ArchivedGuest& each : all) views.push_back({each.name, each.succession.value});
         return views;
       }));
     });

@@ -4,7 +4,6 @@
 
 #include "cluster/api/backup_file.h"
 #include "cluster/records/env_encryption.h"
-#include "common/base/format_rules.h"
 #include "common/runtime/offload.h"
 #include "common/spec/replica_memory.h"
 #include "guest/replica/state_export.h"
@@ -21,9 +20,10 @@ constexpr int kPatience = 3;
 constexpr const char* kNoWitness = "no two hosts gave the same state";
 
 // 20 s with the default limits. A host is several times as fast as this.
-Duration export_timeout(const GuestSpec& spec) {
+Duration export_timeout(const GuestStatus& guest) {
   constexpr size_t kBytesPerSecond = 32 << 20;
-  return std::max<Duration>(20s, 1s * (ReplicaMemory(spec).exported() / kBytesPerSecond));
+  const ReplicaMemory memory(guest.spec, guest.keys_went_to_disk);
+  return std::max<Duration>(20s, 1s * (memory.exported() / kBytesPerSecond));
 }
 
 }  // namespace
@@ -36,7 +36,7 @@ BackupJob::BackupJob(node::Node& node, const Controller& controller, http::Clien
       done_(std::move(done)),
       context_(node.context()),
       modules_(context_, [this](const std::string& hash, bool) { return locate_module(hash); }),
-      guest_{.spec = guest},
+      guest_(controller.guest_status(guest.name).value_or(GuestStatus{})),
       retry_(node.loop().make_timer([this] { order_snapshot(); })),
       ask_again_(node.loop().make_timer([this] { ask_witnesses(); })),
       no_witness_(node.loop().make_timer([this] { try_again(kNoWitness); })),
@@ -44,8 +44,9 @@ BackupJob::BackupJob(node::Node& node, const Controller& controller, http::Clien
         finish(
             refuse(Kind::kUnavailable, "no backup was made, as {}: see `tercet status`", trouble_));
       })) {
+  guest_.spec = guest;
   retry_->set(node.loop().now());
-  patience_->set(node.loop().now() + kPatience * export_timeout(guest));
+  patience_->set(node.loop().now() + kPatience * export_timeout(guest_));
 }
 
 // A gateway that has obeyed this order already does nothing, and its successor may not have.
@@ -85,16 +86,12 @@ void BackupJob::on_offer(const Response& answer) {
   if (answer.status == 413) {
     too_large_.insert(host.node);
     const std::string why =
-        ReplicaMemory(guest_.spec).cold_pages > ReplicaMemory::kMostExportedColdPages
+        ReplicaMemory::at_most(guest_.spec).cold_pages > ReplicaMemory::kMostExportedColdPages
             ? fmt::format(
                   "a file holds up to {} GiB of a guest's disk, and it has more. Its archive has "
                   "it all: see `tercet restore --from-archive`",
                   ReplicaMemory::kMostExportedColdPages >> 30)
-        : format_rules::keeps_modules_on_hosts(guest_.assignment.format)
-            ? "too many inputs wait in its state"
-            : fmt::format(
-                  "its state takes over {} MiB, which needs the cluster's upgrade to be finished",
-                  kUsualExportedState >> 20);
+            : "too many inputs wait in its state";
     if (too_large_.size() <= guest_.spec.timing.seats() / 2) return try_again(why);
     return finish(refuse(Kind::kInvalid, "{}", why));
   }
@@ -104,7 +101,7 @@ void BackupJob::on_offer(const Response& answer) {
   }
   const auto offer = json::parse<api::StateOffer>(answer.body);
   if (answer.status != 200 || !offer) return try_again("no host has stored its snapshot");
-  if (offer->size > ReplicaMemory(guest_.spec).largest_export())
+  if (offer->size > ReplicaMemory::at_most(guest_.spec).largest_export())
     return try_again("a host offered too large a state");
   state_.clear();
   state_.reserve(offer->size + api::BackupFile::kMaxWrapping);
@@ -112,7 +109,7 @@ void BackupJob::on_offer(const Response& answer) {
     if (!digest) return try_again("a host did not send its state");
     digest_ = std::move(digest);
     trouble_ = kNoWitness;
-    no_witness_->set(asked_at_ + export_timeout(guest_.spec));
+    no_witness_->set(asked_at_ + export_timeout(guest_));
     compare();
   };
   download(std::make_shared<Fetching>(Fetching{host, *offer, &state_, take}));
@@ -134,7 +131,8 @@ void BackupJob::hear_witness(const AdminPort& host, const Response& answer) {
   if (answer.status == 413) too_large_.insert(host.node);
   if (answer.status == 413 || answer.status == 409) return note_digest(host.node, std::nullopt);
   const auto offer = json::parse<api::StateOffer>(answer.body);
-  if (answer.status != 200 || !offer || offer->size > ReplicaMemory(guest_.spec).largest_export()) {
+  if (answer.status != 200 || !offer ||
+      offer->size > ReplicaMemory::at_most(guest_.spec).largest_export()) {
     witnesses_[host.node].is_asked = false;
     return ask_again_->set(node_.loop().now() + kRetry);
   }
@@ -206,7 +204,7 @@ void BackupJob::post_export(const AdminPort& host, bool digest_only,
                             std::function<void(const Response&)> on_answer) {
   const api::ExportOrder order{order_.at_least, order_.revision, digest_only};
   send(host, "POST", fmt::format("/v1/hosted/{}/export", guest_.spec.id), json::print(order),
-       export_timeout(guest_.spec), std::move(on_answer));
+       export_timeout(guest_), std::move(on_answer));
 }
 
 void BackupJob::download(const std::shared_ptr<Fetching>& fetching) {

@@ -5,6 +5,7 @@
 
 #include "cluster/membership/module_fetcher.h"
 #include "controller/commands/host_name.h"
+#include "controller/core/bystander.h"
 #include "controller/core/controller.h"
 #include "controller/main/archive_verbs.h"
 #include "controller/main/credential_verbs.h"
@@ -17,6 +18,7 @@
 #include "controller/probes/etcd_usage.h"
 #include "node/core/node.h"
 #include "platform/disk/folder_disk.h"
+#include "platform/os/address.h"
 #include "platform/os/origin_pattern.h"
 
 namespace tercet::controller {
@@ -83,6 +85,9 @@ class ControllerRole final : public node::NodeRole {
         etcd_usage_(node),
         etcd_health_(node),
         etcd_certificates_(node) {}
+  ~ControllerRole() override {
+    if (bystander_) node_.side_loop().stop();
+  }
 
   Result<> start() {
     for (const std::string& domain : options_.tenant_domains) TERCET_TRY(check_host_name(domain));
@@ -94,20 +99,17 @@ class ControllerRole final : public node::NodeRole {
     cluster::ControllerRecord self;
     node_.describe(self);
     self.address = options_.listen;
+    if (!options_.no_bystander) TERCET_TRY(start_bystander(self));
     cluster::Context context = node_.context();
+    if (options_.pacing.deadline_ms) context.deadline = timing->deadline;
     if (!options_.credentials.empty()) {
       const Result<std::string> key = node::Credentials{options_.credentials}.seal_key();
       TERCET_TRY(key);
       context.seal_key = *key;
     }
-    std::shared_ptr<Disk> disk;
-    if (!options_.data_dir.empty()) {
-      auto opened = net::open_disk(options_.data_dir);
-      TERCET_TRY(opened);
-      disk = std::move(*opened);
-    }
-    auto controller = Controller::open(
-        context, self, disk, [this](const Address& bound) { return node_.advertised(bound); });
+    auto controller =
+        Controller::open(context, self, !options_.no_archive,
+                         [this](const Address& bound) { return node_.advertised(bound); });
     TERCET_TRY(controller);
     controller_ = std::move(*controller);
     api_.emplace(node_, *controller_);
@@ -124,6 +126,7 @@ class ControllerRole final : public node::NodeRole {
 
   void measure(node::Metrics& metrics) const override {
     etcd_certificates_.measure(metrics);
+    etcd_health_.measure(metrics);
     metrics.gauge("tercet_controller_leader", "Whether this controller leads.",
                   controller_->leads());
   }
@@ -135,11 +138,34 @@ class ControllerRole final : public node::NodeRole {
   }
 
  private:
+  Result<> start_bystander(cluster::ControllerRecord& self) {
+    Address address = options_.bystander;
+    if (address.empty())
+      address = net::HostPort{net::parse_address(options_.listen).value().host, 0}.address();
+    TERCET_TRY(net::parse_address(address));
+    TERCET_TRY(node_.check_link_exposure(address));
+    if (!options_.shared_disk.empty()) {
+      auto disk = net::open_disk(options_.shared_disk);
+      TERCET_TRY(disk);
+      shared_disk_ = std::move(*disk);
+    }
+    node::SideLoop& side = node_.side_loop();
+    auto bystander = Bystander::open(side.loop(), side.network(), address, shared_disk_.get());
+    TERCET_TRY(bystander);
+    bystander_ = std::move(*bystander);
+    self.bystander = node_.advertised(bystander_->address());
+    self.has_shared_disk = shared_disk_ != nullptr;
+    side.start();
+    return {};
+  }
+
   node::Node& node_;
   const ControllerProcessOptions& options_;
   EtcdUsage etcd_usage_;
   EtcdHealth etcd_health_;
   EtcdCertificates etcd_certificates_;
+  std::unique_ptr<Disk> shared_disk_;
+  std::unique_ptr<Bystander> bystander_;
   std::unique_ptr<Controller> controller_;
   std::optional<ManagementApi> api_;
   std::optional<CredentialVerbs> credential_verbs_;

@@ -61,7 +61,7 @@ size_t GuestVerbs::largest_upload(const node::Exchange& exchange) const {
     lower(&Quota::max_guest_key_limit, largest.key_limit);
     lower(&Quota::max_guest_key_history, largest.key_history);
   }
-  return std::max(ReplicaMemory(largest).largest_export(), kUsualExportedState);
+  return std::max(ReplicaMemory::at_most(largest).largest_export(), kUsualExportedState);
 }
 
 void GuestVerbs::back_up(const node::Exchange& exchange) {

@@ -68,7 +68,8 @@ net::ProcessLimits limits_for(const GuestSpec& spec, ByteView origin) {
   constexpr size_t kLargestReplica = size_t{16} << 30;
   net::ProcessLimits limits = kLimits;
   if (origin.empty()) return limits;
-  const size_t state = std::min(replica::address_space_for(spec), kLargestReplica);
+  const size_t state =
+      std::min(replica::address_space_for(spec, /*is_restored=*/true), kLargestReplica);
   limits.cpu_time += 1s * (state / kRestoredBytesPerSecond);
   return limits;
 }
@@ -100,7 +101,8 @@ Result<CheckedModule> try_module(const CheckRequest& request, ByteView origin) {
   spec.program_size = replica::size_in_memory(**program);
   const size_t for_waiting_inputs = replica::room_lacking_for_export(origin, spec);
   spec.program_size += for_waiting_inputs;
-  net::allow_more_memory(kReplicasInACheck * replica::address_space_for(spec) + for_waiting_inputs);
+  net::allow_more_memory(kReplicasInACheck * replica::address_space_for(spec, !origin.empty()) +
+                         for_waiting_inputs);
   TERCET_TRY(replica::check_fits(**program, spec, origin));
   // Hosts fetch and keep the whole file, with any debugging sections.
   return CheckedModule{std::max<uint64_t>(spec.program_size, request.wasm.size()),

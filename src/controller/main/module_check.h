@@ -15,9 +15,9 @@ namespace tercet::controller {
 constexpr const char* kModuleCheckCommand = "check-module";
 
 struct CheckedModule {
-  uint64_t program_size = 0;            // See GuestSpec.
-  Bytes key_seed;                       // Of `origin`.
-  Format least_format = kOldestFormat;  // That a cluster must have to load it.
+  uint64_t program_size = 0;           // See GuestSpec.
+  Bytes key_seed;                      // Of `origin`.
+  Format least_format = kOldestLabel;  // That a cluster must have to load it.
 
   TERCET_FIELDS(program_size, key_seed, least_format)
 };

@@ -11,6 +11,7 @@
 #include "cluster/records/env_encryption.h"
 #include "common/base/codec.h"
 #include "common/exchange/siblings.h"
+#include "controller/main/feed_admission.h"
 #include "platform/os/origin_pattern.h"
 #include "platform/partners/tls_bundle.h"
 
@@ -183,7 +184,9 @@ Result<> change_partners(const api::PartnerChanges& asked, Revision& next) {
   done = change_secrets(SecretKind::kCallAuthority, asked.call_authorities,
                         asked.unset_call_authorities, next);
   if (!done) return fail("--call-authority: {}", done.error().message);
-  return change_program_secrets(asked, next.secrets.value);
+  TERCET_TRY(change_program_secrets(asked, next.secrets.value));
+  calls.feed.value = asked.feed.value_or(calls.feed.value);
+  return check_feed(next);
 }
 
 Result<> change_partners(const api::PartnerChanges& asked, GuestSpec& spec) {

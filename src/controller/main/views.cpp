@@ -49,8 +49,8 @@ std::string describe_fourth_replica(const GuestStatus& guest) {
 }
 
 api::NodeView view_node(const cluster::NodeRecord& record, bool up) {
-  return {record.id,    record.machine,        record.pid, up ? "up" : "down",
-          record.admin, record.formats.newest, record.zone};
+  return {record.id,    record.machine,        record.pid,  up ? "up" : "down",
+          record.admin, record.formats.newest, record.zone, record.release};
 }
 
 std::vector<std::string> names_of(const std::vector<HostId>& hosts) {
@@ -90,6 +90,7 @@ void show_slips(const GuestStatus& guest, api::GuestView& view) {
   view.rung = guest.rung;
   view.slowdown = guest.slowdown;
   view.deadline_ms = to_milliseconds(guest.deadline);
+  view.deadline_needed_ms = to_milliseconds(guest.deadline_needed);
   view.debt_s = to_seconds(guest.slip_debt);
   view.one_host_bits = guest.leak.bits();
   view.bits_owed = guest.leak.bits_owed();
@@ -144,17 +145,30 @@ api::GatewayView view(const GatewayStatus& gateway) {
           gateway.record.tenant};
 }
 
+const char* name_of(ArchiveWaitCause cause) {
+  constexpr std::array kNames = {"", "no_quorum", "seats_behind", "unknown_guest", "lag"};
+  return size_t(cause) < kNames.size() ? kNames[size_t(cause)] : "";
+}
+
 api::ArchiverView view(const ArchiverStatus& archiver) {
   return {view_node(archiver.record, archiver.up),
           archiver.record.set,
           archiver.record.tenant,
           archiver.guests,
           archiver.bytes,
-          archiver.is_refilling};
+          archiver.is_refilling,
+          archiver.record.set_size,
+          archiver.counts,
+          archiver.unheard};
 }
 
 api::ControllerView view(const ControllerStatus& controller) {
   return {view_node(controller.record, controller.up), controller.leader};
+}
+
+std::string describe(const std::string& name, const RestoredFrom& from) {
+  return api::describe_origin(name, from.started, from.as_of) +
+         (from.may_lack_replies ? ". Replies that it gave after that moment may be missing" : "");
 }
 
 api::TenantGuestView tenant_view(const GuestStatus& guest, const OpenDeployments& unanswered) {
@@ -185,14 +199,13 @@ api::TenantGuestView tenant_view(const GuestStatus& guest, const OpenDeployments
           .slowed = guest.slowed,
           .awaits_review =
               format_rules::has_archive(spec.format) && spec.archive.value.hold != Hold::kNone,
+          .hold = api::kHolds.at(static_cast<size_t>(spec.archive.value.hold)),
           .secrets = std::move(secrets),
           .left_out = guest.left_out,
-          .restored_from = guest.restored_from
-                               ? api::describe_origin(spec.name, guest.restored_from->started,
-                                                      guest.restored_from->as_of)
-                               : "",
-          .instance =
-              to_hex(sha256(fmt::format("instance {} {}", spec.id.value, spec.seed)).substr(0, 8))};
+          .restored_from = guest.restored_from ? describe(spec.name, *guest.restored_from) : "",
+          .instance = instance_of(spec),
+          .feed = spec.calls.value.feed.value,
+          .shard = spec.shard.value};
 }
 
 api::GuestView view(const GuestStatus& guest) {
@@ -228,7 +241,7 @@ api::GuestView view(const GuestStatus& guest) {
   status.late_medians = counters.late_medians;
   status.missed_ticks = counters.missed_ticks;
   show_slips(guest, status);
-  status.stopping = status.awaits_review && guest.spec.archive.value.hold != Hold::kReview;
+  status.stopping = status.awaits_review && !awaits_user(guest.spec.archive.value.hold);
   status.divergences = counters.divergences;
   status.last_diverged = counters.last_diverged.value;
   status.rebuilds = counters.rebuilds;
@@ -241,7 +254,13 @@ api::GuestView view(const GuestStatus& guest) {
   status.crashes = guest.crashes;
   status.data_used_percent = guest.data_fill.used_percent;
   status.store_full = guest.data_fill.store_is_full;
-  status.archive = {{}, guest.archive.behind, to_milliseconds(guest.archive.lag)};
+  status.waiting = explain(guest.wait);
+  status.crashes_that_dropped_work = guest.dropped.crashes;
+  status.dropped_results = guest.dropped.results;
+  status.archive = {{},
+                    guest.archive.behind,
+                    to_milliseconds(guest.archive.lag),
+                    name_of(guest.archive.wait.value)};
   for (const ArchiverAddress& each : guest.assignment.archivers)
     status.archive.archivers.push_back(each.id);
   status.yields = {names_of(guest.yields.meets_own_on), guest.yields.covered_by,

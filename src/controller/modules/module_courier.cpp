@@ -43,11 +43,10 @@ bool ModuleCourier::Transit::is_asked_for() const {
 }
 
 ModuleCourier::ModuleCourier(const cluster::Context& context, FailureDetector& detector,
-                             const ClusterState& state, IsInEtcd is_in_etcd)
+                             const ClusterState& state)
     : context_(context),
       detector_(detector),
       state_(state),
-      is_in_etcd_(std::move(is_in_etcd)),
       server_(
           context.loop,
           [this](const std::string& hash, uint64_t offset, size_t size, const auto& done) {
@@ -327,7 +326,6 @@ void ModuleCourier::on_wanted(const HostId& from, const std::string& hash) {
     send(holder, hash, ModuleOrder::GiveTo{from});
     answer.sources.push_back(cluster::ModuleSource::of(state_.member_on(holder)));
   }
-  if (is_in_etcd_(hash)) answer.sources.push_back({Role::kEtcd});
   send(from, hash, std::move(answer));
 }
 

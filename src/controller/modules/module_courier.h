@@ -1,4 +1,4 @@
-// The leader's part in keeping modules on hosts' disks, from format 4 on. etcd has only their
+// The leader's part in keeping modules on hosts' disks. etcd has only their
 // hashes, in the guests' specs. A restored guest's origin counts as a module, and so does the key
 // of a new guest's environment.
 //
@@ -44,10 +44,9 @@ class ModuleCourier {
     std::optional<ArchiverAddress> archiver;  // It has those that are no uploads,
     uint64_t archived_bytes = 0;              // which are so large.
   };
-  using IsInEtcd = std::function<bool(const std::string& hash)>;
 
   ModuleCourier(const cluster::Context& context, FailureDetector& detector,
-                const ClusterState& state, IsInEtcd is_in_etcd);
+                const ClusterState& state);
 
   // Holds an upload while `asker` lives, and then while its guest is starting.
   Outcome<> hold(const std::string& tenant, const cluster::PackedModule& packed,
@@ -107,7 +106,6 @@ class ModuleCourier {
   const cluster::Context& context_;
   FailureDetector& detector_;
   const ClusterState& state_;
-  const IsInEtcd is_in_etcd_;
   std::map<std::string, Transit> transits_;
   std::list<Delivery> deliveries_;
   std::map<std::pair<GuestId, HostId>, RealTime> starved_at_;

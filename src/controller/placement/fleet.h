@@ -57,6 +57,10 @@ struct Footprint {
   std::optional<Place> leaving;  // The seat that the learner replaces.
   bool vacated = false;          // That seat is cut off.
 
+  // What each replica has come to take beyond `demand`. Its hosts count that, but a new replica
+  // does not need room for it: a guest's callers must not be able to make it irreparable.
+  Demand growth;
+
   std::vector<Place> places() const;
   // The standby or the fourth seat, which the guest can do without.
   std::optional<Place> fourth() const;

@@ -38,7 +38,8 @@ Fleet with_seats_only(const Fleet& fleet) {
       std::erase(seats, footprint.leaving);
       seats.push_back(*footprint.learner);
     }
-    settled.put(guest, {footprint.demand, std::move(seats)});
+    settled.put(
+        guest, {.demand = footprint.demand, .seats = std::move(seats), .growth = footprint.growth});
   }
   return settled;
 }
@@ -261,7 +262,8 @@ bool are_losses_tried_on_paper(const Fleet& fleet) {
 bool would_strand_others(const Fleet& fleet, GuestId guest, Place from, Place to) {
   if (!are_losses_tried_on_paper(fleet)) return false;
   Fleet settled = with_seats_only(fleet);
-  settled.put(guest, {fleet.footprint(guest).demand, fleet.footprint(guest).seats});
+  const Footprint& own = fleet.footprint(guest);
+  settled.put(guest, {.demand = own.demand, .seats = own.seats, .growth = own.growth});
   apply(settled, {guest, from, to});
   if (can_replace_all_lost_seats(settled)) return false;
   apply(settled, {guest, to, from});

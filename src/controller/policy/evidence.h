@@ -1,4 +1,4 @@
-// What the hosts' disks prove about a guest that etcd does not list. docs/rebuild.md has the
+// What the hosts' disks prove about a guest that etcd does not list. docs/backups.md has the
 // argument. This reads no clock and changes nothing.
 #pragma once
 

@@ -1,35 +1,47 @@
 #include "controller/policy/footprint.h"
 
 #include <algorithm>
-#include "common/base/format_rules.h"
 
 #include "common/model/seat_change.h"
 #include "common/spec/replica_memory.h"
 
 namespace tercet::controller {
 
-placement::Start start_of(const GuestSpec& spec) {
-  placement::Demand demand{ReplicaMemory(spec).total_mib(), spec.mips,
-                           ReplicaMemory(spec).disk_mib()};
+placement::Start start_of(const GuestSpec& spec, bool keys_went_to_disk) {
+  const ReplicaMemory now(spec, keys_went_to_disk);
+  placement::Demand demand{now.total_mib(), spec.mips, now.disk_mib()};
   // Either program may be the one that goes on.
   if (spec.upgrade) {
     const GuestSpec next = revised(spec, spec.upgrade->to);
-    demand = {std::max(demand.memory_mib, ReplicaMemory(next).total_mib()),
-              std::max(demand.mips, next.mips),
-              std::max(demand.disk_mib, ReplicaMemory(next).disk_mib())};
+    const ReplicaMemory then(next, keys_went_to_disk);
+    demand = {std::max(demand.memory_mib, then.total_mib()), std::max(demand.mips, next.mips),
+              std::max(demand.disk_mib, then.disk_mib())};
   }
   demand.machine_code = spec.machine_code.value;
   if (demand.machine_code)
     demand.mips = (demand.mips + kMachineCodeSpeedup - 1) / kMachineCodeSpeedup;
-  return {demand, spec.timing.seats(), spec.tenant};
+  // The operator's guests need not keep apart, but the shards of one of its services must.
+  const bool is_own_tenant = spec.tenant.empty() && spec.shard.value;
+  return {demand, spec.timing.seats(),
+          is_own_tenant ? "the service " + spec.shard.value->service : spec.tenant};
+}
+
+placement::Demand growth_of(const GuestSpec& spec, bool keys_went_to_disk) {
+  if (!keys_went_to_disk) return {};
+  const placement::Demand before = start_of(spec).demand, after = start_of(spec, true).demand;
+  return {.memory_mib = after.memory_mib - before.memory_mib,
+          .disk_mib = after.disk_mib - before.disk_mib};
 }
 
 placement::Footprint footprint_of(const Guest& guest, placement::Fleet& fleet) {
   const Assignment& assignment = guest.assignment();
-  placement::Footprint footprint{.demand = start_of(guest.record.spec).demand,
-                                 .requests_per_second = guest.requests_per_second,
-                                 .tenant = guest.tenant(),
-                                 .gateway = assignment.gateway};
+  placement::Start start = start_of(guest.record.spec);
+  placement::Footprint footprint{
+      .demand = start.demand,
+      .requests_per_second = guest.requests_per_second,
+      .tenant = std::move(start.tenant),
+      .gateway = assignment.gateway,
+      .growth = growth_of(guest.record.spec, guest.record.keys_went_to_disk)};
   for (const Member& seat : assignment.seats) {
     if (guest.has_forgotten(seat.host)) continue;
     footprint.seats.push_back(fleet.place_of(seat.host));
@@ -72,7 +84,7 @@ std::vector<HostId> choose_zone_mates(const placement::Fleet& fleet, const Guest
   if (fleet.zones() == 0 || assignment.fresh) return {};
   const std::vector<HostId> seats = with_change_made(assignment).seat_hosts();
   const std::vector<std::vector<HostId>> zones = list_zone_sharers(fleet, seats);
-  if (must_outlast_a_zone(fleet) && format_rules::names_all_zone_mates(assignment.format)) {
+  if (must_outlast_a_zone(fleet)) {
     std::vector<HostId> mates;
     for (const std::vector<HostId>& zone : zones) {
       // See Assignment::is_in_one_zone.
@@ -93,8 +105,7 @@ std::vector<HostId> choose_zone_mates(const placement::Fleet& fleet, const Guest
 }
 
 bool needs_a_second_zone(const placement::Fleet& fleet, const Assignment& assignment) {
-  if (!must_outlast_a_zone(fleet) || !format_rules::names_all_zone_mates(assignment.format))
-    return false;
+  if (!must_outlast_a_zone(fleet)) return false;
   const std::vector<HostId> seats = assignment.seat_hosts();
   return std::ranges::count(list_zone_sharers(fleet, seats), seats) > 0;
 }
@@ -121,9 +132,6 @@ bool keeps_two_zones_without(const placement::Fleet& fleet, const Guest& guest,
                              const HostId& seat) {
   if (!must_outlast_a_zone(fleet)) return true;
   const Assignment& assignment = guest.assignment();
-  const bool leaves_mates =
-      !assignment.zone_mates.empty() && std::ranges::count(assignment.zone_mates, seat) == 0;
-  if (leaves_mates && !format_rules::names_all_zone_mates(assignment.format)) return false;
   return can_save(assignment, [&](const Member& other) {
     return other.host != seat && guest.votes_on(other.host);
   });

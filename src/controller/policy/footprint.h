@@ -6,7 +6,8 @@
 
 namespace tercet::controller {
 
-placement::Start start_of(const GuestSpec& spec);
+placement::Start start_of(const GuestSpec& spec, bool keys_went_to_disk = false);
+placement::Demand growth_of(const GuestSpec& spec, bool keys_went_to_disk);
 // Numbers its hosts in `fleet`, if they are new to it.
 placement::Footprint footprint_of(const Guest& guest, placement::Fleet& fleet);
 

@@ -4,7 +4,6 @@
 #include <ranges>
 #include <tuple>
 
-#include "common/base/format_rules.h"
 #include "common/model/seat_change.h"
 #include "controller/policy/gateway_forecast.h"
 #include "controller/policy/timings.h"
@@ -55,9 +54,7 @@ bool can_take_more(const GatewayForecast& forecast, const std::vector<GatewayId>
 // weighs them, or the two would undo each other's work.
 std::optional<GatewayId> choose_among(const Observation& seen, const GatewayForecast& forecast,
                                       std::vector<GatewayId> candidates, const Tenant& tenant,
-                                      const std::vector<Member>& seats, bool has_calls) {
-  std::erase_if(candidates,
-                [&](const GatewayId& id) { return has_calls && repeats_open_calls(seen, id); });
+                                      const std::vector<Member>& seats) {
   if (candidates.empty()) return std::nullopt;
   const auto was_cut_off = [&](const GatewayId& id) {
     return seen.health.cut_off_at(id).has_value();
@@ -99,10 +96,6 @@ std::optional<GatewayId> choose_among(const Observation& seen, const GatewayFore
     }
   }
   return best;
-}
-
-bool may_call(const GuestSpec& spec) {
-  return !spec.allowed_calls.empty() || !spec.former_calls.value.empty();
 }
 
 // The handovers from a gateway that is cut off may themselves congest the queue.
@@ -150,19 +143,9 @@ std::vector<GatewayId> keep_off_seats(const Observation& seen, std::vector<Gatew
   return gateways;
 }
 
-bool repeats_open_calls(const Observation& seen, const GatewayId& id) {
-  return !format_rules::sends_calls_at_most_once(Format{seen.gateways.at(id).formats.newest});
-}
-
-bool may_have_open_calls(const Guest& guest) { return may_call(guest.record.spec); }
-
-bool would_repeat_calls(const Observation& seen, const Guest& guest, const GatewayId& id) {
-  return may_have_open_calls(guest) && !guest.assignment().fresh && repeats_open_calls(seen, id);
-}
-
 std::optional<GatewayId> choose_gateway(const Observation& seen, const Tenant& tenant,
                                         const std::vector<Member>& seats,
-                                        const std::optional<GatewayId>& except, bool has_calls) {
+                                        const std::optional<GatewayId>& except) {
   std::vector<GatewayId> gateways = seen.gateways_of(tenant);
   std::erase(gateways, except);
   // Or a guest would be passed between two of its tenant's own that are both cut off.
@@ -174,21 +157,18 @@ std::optional<GatewayId> choose_gateway(const Observation& seen, const Tenant& t
   }
   if (gateways.empty()) gateways = seen.shared_gateways();
   std::erase(gateways, except);
-  return choose_among(seen, GatewayForecast(seen), gateways, tenant, seats, has_calls);
+  return choose_among(seen, GatewayForecast(seen), gateways, tenant, seats);
 }
 
 std::optional<GatewayId> choose_next_gateway(const Observation& seen, const Guest& guest,
                                              const std::optional<GatewayId>& except) {
-  return choose_gateway(seen, guest.tenant(), guest.assignment().seats, except,
-                        may_have_open_calls(guest));
+  return choose_gateway(seen, guest.tenant(), guest.assignment().seats, except);
 }
 
 Result<GatewayId> choose_gateway_to_revive(const Observation& seen, const GuestSpec& spec,
                                            const std::vector<Member>& seats) {
-  if (auto gateway = choose_gateway(seen, spec.tenant, seats, std::nullopt, may_call(spec)))
-    return std::move(*gateway);
-  if (!choose_gateway(seen, spec.tenant, seats)) return fail("no gateway is up: start one");
-  return fail("a gateway of format 3 would send its open calls again: start a newer one");
+  if (auto gateway = choose_gateway(seen, spec.tenant, seats)) return std::move(*gateway);
+  return fail("no gateway is up: start one");
 }
 
 // A broken host that has an input can deny it, so the seat that is slow to answer may hold the only
@@ -308,7 +288,7 @@ OrphanPlan place_orphans(const Observation& seen, size_t limit) {
   for (const Guest* guest : list_orphans(seen)) {
     if (plan.handovers.size() == limit) return {std::move(plan.handovers), seen.now, true};
     const GatewayId& own = guest->assignment().gateway;
-    if (seen.takes_guests_of(own, guest->tenant()) && !would_repeat_calls(seen, *guest, own)) {
+    if (seen.takes_guests_of(own, guest->tenant())) {
       plan.handovers.push_back({guest->id(), own, Cause::kGatewayRestarted});
       continue;
     }
@@ -320,9 +300,8 @@ OrphanPlan place_orphans(const Observation& seen, size_t limit) {
     }
     const auto dedicated =
         guest->tenant().empty() ? std::vector<GatewayId>{} : seen.gateways_of(guest->tenant());
-    if (const auto to =
-            choose_among(seen, forecast, dedicated.empty() ? open : dedicated, guest->tenant(),
-                         guest->assignment().seats, may_have_open_calls(*guest))) {
+    if (const auto to = choose_among(seen, forecast, dedicated.empty() ? open : dedicated,
+                                     guest->tenant(), guest->assignment().seats)) {
       plan.handovers.push_back({guest->id(), *to, Cause::kGatewayGone});
       forecast.move(*guest, *to);
     }

@@ -51,18 +51,11 @@ bool is_beside_a_seat(const Observation& seen, const GatewayId& id,
 std::vector<GatewayId> keep_off_seats(const Observation& seen, std::vector<GatewayId> gateways,
                                       const std::vector<Member>& seats);
 
-// It is of the last release, and would send a guest's open calls again, whether or not that is
-// safe.
-bool repeats_open_calls(const Observation& seen, const GatewayId& id);
-bool may_have_open_calls(const Guest& guest);
-bool would_repeat_calls(const Observation& seen, const Guest& guest, const GatewayId& id);
-
 // One of the tenant's own, or else a shared one, and never another tenant's. Empty if there is
 // none.
 std::optional<GatewayId> choose_gateway(const Observation& seen, const Tenant& tenant,
                                         const std::vector<Member>& seats,
-                                        const std::optional<GatewayId>& except = {},
-                                        bool has_calls = false);
+                                        const std::optional<GatewayId>& except = {});
 std::optional<GatewayId> choose_next_gateway(const Observation& seen, const Guest& guest,
                                              const std::optional<GatewayId>& except = {});
 // For a guest that has run, and whose record is being made anew.

@@ -23,7 +23,8 @@ GatewayLoad load_of(const Guest& guest) { return {1, guest.load()}; }
 bool would_be_apart(const Observation& seen, const Guest& guest, const GatewayId& on) {
   return std::ranges::all_of(
       seen.fleet.footprint(guest.id()).places(), [&](placement::Place place) {
-        return count_gateway_sharers(seen.fleet, guest.tenant(), on, place) == 0;
+        return count_gateway_sharers(seen.fleet, seen.fleet.footprint(guest.id()).tenant, on,
+                                     place) == 0;
       });
 }
 
@@ -223,7 +224,6 @@ bool GatewayRebalancer::may_move(const Observation& seen, const Guest& guest,
                                  const GatewayId& to) const {
   const auto found = gateways_.find(to);
   if (found == gateways_.end() || !seen.takes_guests_of(to, guest.tenant())) return false;
-  if (may_have_open_calls(guest) && repeats_open_calls(seen, to)) return false;
   const auto present = seen.gateways.find(guest.assignment().gateway);
   if (present != seen.gateways.end() &&
       seen.gateways.at(to).formats.newest < present->second.formats.newest)

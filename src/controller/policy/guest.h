@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/records/records.h"
+#include "common/spec/replica_memory.h"
 
 namespace tercet::controller {
 
@@ -29,12 +30,19 @@ struct Guest {
     RealTime leak_paid_at;
   };
 
+  // When it has a fourth replica that it does not otherwise need: see standby_policy.h.
+  struct Precaution {
+    RealTime from;
+    RealTime until;
+  };
+
   // So that idle guests, too, are spread over the gateways.
   static constexpr uint64_t kIdleLoad = 50;
 
   cluster::GuestRecord record;
 
   // The rest is known to this leader alone.
+  RealTime written_at;  // Its assignment.
   RealTime epoch_since;
   uint64_t epoch_version = 0;                // Older reports speak of another epoch.
   std::optional<GuestReport> report;         // The latest of this epoch.
@@ -43,7 +51,9 @@ struct Guest {
   std::map<HostId, ReplicaStatus> replicas;  // How long each has been as that report says,
   ReplicaStatus standby;                     // its standby, if it has one,
   ReplicaStatus reserve;                     // and its reserve.
-  std::optional<Ladder> ladder;              // These two outlast an epoch.
+  std::optional<Ladder> ladder;              // These four outlast an epoch.
+  RealTime served_at = RealTime::min();      // By its gateway's last such report.
+  Precaution precaution;
   std::string halt_reason;
   bool is_being_stopped = false;  // See Stopper.
   uint32_t requests_per_second = 0;
@@ -57,10 +67,17 @@ struct Guest {
   // On its gateway, in requests a second.
   uint64_t load() const { return kIdleLoad + requests_per_second; }
   bool is(GuestState state) const { return report && report->state == state; }
-  // Null unless the gateway has spoken of the assignment as it now is. Act on nothing else.
+  bool has_cold_pages() const { return cold_pages_of(record.spec, record.keys_went_to_disk) > 0; }
   bool needs_origin() const {
     return !record.spec.origin.empty() && !(report && report->has_snapshots);
   }
+  // Enough of its hosts have its state to give it to the others.
+  bool has_taken_its_origin() const {
+    return !needs_origin() ||
+           (!assignment().fresh && (is(GuestState::kServing) || is(GuestState::kHalted)) &&
+            !report->is_restoring);
+  }
+  // Null unless the gateway has spoken of the assignment as it now is. Act on nothing else.
   const GuestReport* current_report() const {
     return report && report->version == assignment().version ? &*report : nullptr;
   }

@@ -167,7 +167,8 @@ void Health::forget_the_old(RealTime now) {
     return now - entry.second.found_at > timings::kCutOffMemory;
   });
   for (auto& [guest, hosts] : accused_by_) {
-    std::erase_if(hosts, [&](const auto& entry) { return entry.second < forgotten; });
+    std::erase_if(
+        hosts, [&](const auto& entry) { return entry.second < forgotten || is_down(entry.first); });
   }
   std::erase_if(accused_by_, kIsEmpty);
   for (auto& [machine, paths] : slow_paths_) expire(paths, now - timings::kGatewayBlameWindow);

@@ -91,7 +91,8 @@ class Health {
   bool is_gateways_fault(const Guest& guest, const HostId& slow_seat, RealTime now) const;
   // It accuses enough hosts for a storm, and nobody confirms that.
   bool accuses_many_alone(const Tenant& tenant) const { return alarmists_.contains(tenant); }
-  // It has accused more hosts than it has seats: its trouble follows it from host to host.
+  // It has accused more hosts than it has seats: its trouble follows it from host to host. Hosts
+  // that the controller too has found down do not count.
   bool is_restless(const Guest& guest) const;
 
   // ---- Gateways

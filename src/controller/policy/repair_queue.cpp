@@ -1,6 +1,7 @@
 #include "controller/policy/repair_queue.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "common/base/check.h"
 #include "controller/policy/timings.h"
@@ -8,10 +9,11 @@
 namespace tercet::controller {
 namespace {
 
-constexpr size_t kOpeningPerTick = 8;
-// Of the ceiling. Most of a repair's cost comes long after its start, so a quick rise overshoots.
-constexpr double kFallPerTick = 8;
-constexpr double kRisePerTick = 0.5;
+// From shut to open. Most of a repair's cost comes long after its start, so once the ceiling has
+// had to fall, a quick rise would overshoot.
+constexpr size_t kTicksToOpen = 12;
+constexpr double kTicksToFall = 12;
+constexpr double kTicksToRise = 192;
 
 // A recovery that has no quorum of hosts takes nobody's time, and nor does a learner that is ready.
 bool is_being_repaired(const Observation& seen, const Guest& guest) {
@@ -20,6 +22,7 @@ bool is_being_repaired(const Observation& seen, const Guest& guest) {
     const auto is_down = [&](const Member& seat) { return seen.health.is_down(seat.host); };
     return 2 * std::ranges::count_if(assignment.seats, is_down) < std::ssize(assignment.seats);
   }
+  if (assignment.retiring) return true;
   return assignment.learner &&
          guest.replica_on(assignment.learner->member.host).state != ReplicaState::kVoting;
 }
@@ -28,9 +31,13 @@ bool is_being_repaired(const Observation& seen, const Guest& guest) {
 
 void RepairQueue::review(const Observation& seen) {
   do_gateways_lag_ = seen.health.do_most_gateways_lag(seen.gateways, seen.now);
-  ceiling_ = std::clamp<double>(ceiling_ + (do_gateways_lag_ ? -kFallPerTick : kRisePerTick),
-                                kSmallestWindow, kLargestWindow);
-  window_ = std::clamp<size_t>(under_way_.size() + kOpeningPerTick, kSmallestWindow, ceiling_);
+  largest_window_ = std::max<size_t>(
+      kFewestHosts, std::ranges::count(seen.fleet.hosts(), true, &placement::Fleet::Host::open));
+  ceiling_ = std::clamp(ceiling_ + (do_gateways_lag_ ? -1 / kTicksToFall : 1 / kTicksToRise),
+                        1.0 / 6, 1.0);
+  window_ = std::max(smallest_window(),
+                     std::min<size_t>(under_way_.size() + largest_window_ / kTicksToOpen,
+                                      std::lround(ceiling_ * largest_window_)));
 
   std::erase_if(under_way_, [&](const auto& entry) {
     const Guest* guest = seen.find(entry.first);

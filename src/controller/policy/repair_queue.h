@@ -1,10 +1,12 @@
-// The one queue through which every change of gateway, and every replacement of a seat, passes.
+// The one queue through which every change of gateway, and every replacement or retirement of a
+// seat, passes.
 //
 // Each repair costs records, handshakes and a replay. When a zone is lost, 2,700 are due at once.
 // If all began, none would end in time, and nodes that were only busy with them would be taken for
-// dead, which calls for more repairs. So at most one machine's worth are under way, and the rest
-// wait in the order of their harm. That window opens within a quarter of a second, and closes again
-// while the gateways' heartbeats come late. With little CPU, repair is then slower, but no larger.
+// dead, which calls for more repairs. So at most one is under way for each host that is left, and
+// the rest wait in the order of their harm. That window opens within a quarter of a second, and
+// closes to a sixth while the gateways' heartbeats come late. With little CPU, repair is then
+// slower, but no larger.
 //
 // A guest waits or is under way, never both. One that is under way may take further steps.
 #pragma once
@@ -25,8 +27,8 @@ class RepairQueue {
     kCanWait,
   };
 
-  static constexpr size_t kSmallestWindow = 16;
-  static constexpr size_t kLargestWindow = 96;
+  // A smaller cluster has the window of this many hosts, which is room for a lost machine's seats.
+  static constexpr size_t kFewestHosts = 96;
 
   // Frees the places of the repairs that have ended. Call it on each tick.
   void review(const Observation& seen);
@@ -55,7 +57,10 @@ class RepairQueue {
     RealTime began_at;
   };
 
-  size_t half_capacity() const { return (do_gateways_lag_ ? kSmallestWindow : kLargestWindow) / 2; }
+  size_t smallest_window() const { return largest_window_ / 6; }
+  size_t half_capacity() const {
+    return (do_gateways_lag_ ? smallest_window() : largest_window_) / 2;
+  }
   bool has_room_for(Harm harm) const;
   bool is_within_share(const Tenant& tenant, Harm harm) const;
 
@@ -63,8 +68,9 @@ class RepairQueue {
   std::multiset<Tenant> tenants_under_way_;
   std::map<std::pair<Harm, GuestId>, Tenant> waiting_;
   std::map<GuestId, Harm> harms_;  // Of those that wait.
-  size_t window_ = kSmallestWindow;
-  double ceiling_ = kLargestWindow;  // Of the window.
+  size_t largest_window_ = kFewestHosts;
+  size_t window_ = smallest_window();
+  double ceiling_ = 1;  // The share of the largest window that may be used.
   bool do_gateways_lag_ = false;
   bool are_orphans_waiting_ = false;
   RealTime last_success_began_at_;

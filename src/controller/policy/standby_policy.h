@@ -4,8 +4,12 @@
 // that takes 2.6 s on a network of 200 MiB/s. So a guest that is too large to be built within the
 // pause has four seats, and so has one whose tenant wants no pause at all.
 //
+// Any other guest gets a fourth replica as a precaution, where there is room to spare. Each pause
+// of a guest with three seats begins when one host chooses, so a neighbour that crashes its host
+// again and again passes a key in three minutes. And more voters make a guest in debt slip less.
+//
 // Every guest starts with three. The fourth is built beside them without hurry, and is called the
-// standby until it has caught up and is seated. In format 3 it stays one. If a seat fails first,
+// standby until it has caught up and is seated.  If a seat fails first,
 // the standby is made the learner: see replacement_policy.h.
 //
 // One bad seat of four holds nobody up, so it gets no learner. It is given time to come back, and
@@ -27,7 +31,18 @@ constexpr uint64_t kSmallestProgramWithStandby = 16 << 20;
 // A smaller snapshot arrives in under a second, even with a third of its machine's usual budget.
 constexpr uint16_t kSmallestSnapshotMibWithStandby = 64;
 
+// A build takes the budgets of two machines. More at once would only make each of them slower.
+inline size_t most_planned_builds(const placement::Fleet& fleet) {
+  return std::max<size_t>(4, fleet.machines() / 2);
+}
+
 bool needs_four_replicas(const Guest& guest);
+// It needs them, or is to have them as a precaution.
+bool wants_four_replicas(const Guest& guest, RealTime now);
+// What follows from a report that is about to take the place of the guest's last.
+Guest::Precaution precaution_after(const Guest& guest, const GuestReport& report, RealTime now);
+// A new leader does not know why the guest has a fourth replica, or since when.
+Guest::Precaution inherited_precaution(const Guest& guest, RealTime now);
 // Whether a guest with these settings is refused if no host could have its fourth replica.
 bool must_have_room_for_four(const placement::Fleet& fleet, const GuestSpec& spec, bool by_tenant);
 

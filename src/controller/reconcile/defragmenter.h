@@ -4,6 +4,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <map>
 #include <string_view>
 
@@ -48,7 +49,7 @@ class Defragmenter {
   RealTime next_turn_at_;
   uint64_t searches_ = 0;
   placement::Separator separator_;
-  Plan separation_;
+  std::list<Plan> separations_;
   RealTime next_separation_at_;
 };
 

@@ -92,7 +92,6 @@ void GatewayReconciler::hand_back(const Guest& guest) {
   const GatewayId own = guest.assignment().gateway;
   const auto record = state_.gateways().find(own);
   if (record == state_.gateways().end() || !record->second.may_serve(guest.tenant())) return;
-  if (would_repeat_calls(state_.observe(health_), guest, own)) return;
   apply({guest.id(), own, Cause::kStopWithdrawn});
 }
 

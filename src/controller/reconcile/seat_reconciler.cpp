@@ -56,13 +56,14 @@ Member& seat_on(Assignment& assignment, const HostId& host) {
 // Why an earlier leader added a learner is not known. If its seat does well, it is not needed.
 SeatReconciler::SeatReconciler(const cluster::Context& context, ClusterState& state, Health& health,
                                Defragmenter& defragmenter, StandbyKeeper& standbys,
-                               RepairQueue& repairs)
+                               RepairQueue& repairs, const Successions& successions)
     : context_(context),
       state_(state),
       health_(health),
       defragmenter_(defragmenter),
       standbys_(standbys),
-      repairs_(repairs) {
+      repairs_(repairs),
+      successions_(successions) {
   for (const auto& [id, guest] : state.guests()) {
     if (const auto& learner = guest.assignment().learner) {
       troubled_[id].stand_in = learner->member.host;
@@ -155,29 +156,29 @@ void SeatReconciler::reconcile(GuestId id) {
   }
   if (must_wait_for_its_turn(seen, *guest)) return;
   take_room_for_forgotten_seat(*guest);
-  SeatAction action = Wait{};
-  const auto decide = [&] { action = decide_seats(seen, *guest, history, budget_); };
-  state_.lend_room_set_aside(guest->name(), decide);
+  SeatAction action = decide_seats(seen, *guest, history, budget_);
   if (const auto* seek = std::get_if<SeekRoom>(&action)) {
     const StandbyKeeper::Room room = take_room_of_standbys(*guest, seek->wanted);
     if (room == StandbyKeeper::Room::kComing) return;
     if (room == StandbyKeeper::Room::kMade || preempt_for(*guest, seek->wanted))
-      state_.lend_room_set_aside(guest->name(), decide);
+      action = decide_seats(seen, *guest, history, budget_);
   }
   std::visit([&](const auto& chosen) { apply(*guest, chosen); }, action);
 }
 
 // A guest that has a learner may give it up, swap it or change it, and none of that adds a build.
-// Nor does calling on a standby, or retiring a seat.
+// Nor does calling on a standby. To retire a seat takes only records, but a lost zone's would hold
+// up those of the guests that need a gateway.
 bool SeatReconciler::must_wait_for_its_turn(const Observation& seen, const Guest& guest) {
-  if (guest.assignment().extra() || guest.assignment().fresh || !guest.current_report())
+  using enum RepairQueue::Harm;
+  if (guest.assignment().extra() || guest.assignment().fresh || !guest.current_report() ||
+      guest.assignment().retiring || guest.report->wants_swap)
     return false;
-  if (guest.assignment().retiring || guest.report->wants_swap || find_seat_to_retire(seen, guest) ||
-      can_wait_for_its_bad_seat(seen, guest))
-    return false;
+  if (find_seat_to_retire(seen, guest))
+    return guest.is(GuestState::kServing) && !repairs_.admit_or_enqueue(guest, kCanWait);
+  if (can_wait_for_its_bad_seat(seen, guest)) return false;
   const SeatNeed wanted = neediest_seat(seen, guest);
   if (wanted.need == Need::kNone) return false;
-  using enum RepairQueue::Harm;
   const bool is_lost = !health_.is_up(wanted.seat) || health_.is_overdue(wanted.seat);
   return !repairs_.admit_or_enqueue(guest, !wanted.is_urgent() ? kCanWait
                                            : is_lost           ? kHostIsLost
@@ -225,6 +226,7 @@ bool SeatReconciler::preempt_for(const Guest& guest, const SeatNeed& wanted) {
 }
 
 void SeatReconciler::apply(const Guest& guest, const FinishStart&) {
+  if (!successions_.may_start(guest)) return;
   Assignment assignment = guest.assignment();
   assignment.fresh = false;
   troubled_.at(guest.id()).build_failed = false;
@@ -309,6 +311,7 @@ void SeatReconciler::apply(const Guest& guest, const Retire& retire) {
     const bool is_well = guest.replica_on(*retire.seat).state == ReplicaState::kVoting;
     context_.log(fmt::format("{}: {} {}, retiring its seat", guest.name(), *retire.seat,
                              describe(is_well || need >= Need::kSlow ? need : Need::kStuck)));
+    repairs_.begin(guest, context_.loop.now());
     // So that the same host is not the first choice for the standby.
     if (!is_well) health_.hear_of_late_seat(guest, *retire.seat, context_.loop.now());
   }

@@ -12,13 +12,15 @@
 #include "controller/reconcile/defragmenter.h"
 #include "controller/reconcile/standby_keeper.h"
 #include "controller/state/cluster_state.h"
+#include "controller/state/successions.h"
 
 namespace tercet::controller {
 
 class SeatReconciler {
  public:
   SeatReconciler(const cluster::Context& context, ClusterState& state, Health& health,
-                 Defragmenter& defragmenter, StandbyKeeper& standbys, RepairQueue& repairs);
+                 Defragmenter& defragmenter, StandbyKeeper& standbys, RepairQueue& repairs,
+                 const Successions& successions);
 
   // Acts on these guests' latest reports.
   void review(const std::vector<GuestId>& guests);
@@ -64,6 +66,7 @@ class SeatReconciler {
   Defragmenter& defragmenter_;
   StandbyKeeper& standbys_;
   RepairQueue& repairs_;
+  const Successions& successions_;
   ReplacementBudget budget_;
   std::map<GuestId, ReplacementHistory> troubled_;
   std::map<GuestId, SeatNeed> unplaced_;

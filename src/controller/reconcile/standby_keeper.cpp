@@ -17,11 +17,6 @@ using placement::Place;
 constexpr size_t kSearchesPerTick = 8;
 constexpr size_t kLooksPerTick = 128;
 
-// A build takes the budgets of two machines. More at once would only make each of them slower.
-size_t most_builds(const placement::Fleet& fleet) {
-  return std::max<size_t>(4, fleet.machines() / 2);
-}
-
 }  // namespace
 
 void StandbyKeeper::tick() {
@@ -69,7 +64,7 @@ bool StandbyKeeper::review(const Observation& seen, const Guest& guest) {
       assignment.is_in_one_zone != needs_a_second_zone(seen.fleet, assignment))
     state_.reassign(guest.id(), assignment);
   if (!should_add_standby(seen, guest) || retry_at_.contains(guest.id()) ||
-      building_.size() >= most_builds(seen.fleet)) {
+      building_.size() >= most_planned_builds(seen.fleet)) {
     return false;
   }
   const std::optional<Place> place = find_standby_host(seen, guest, building_);
@@ -90,7 +85,7 @@ bool StandbyKeeper::review(const Observation& seen, const Guest& guest) {
 void StandbyKeeper::race(const Guest& guest) {
   const Observation seen = state_.observe(health_);
   if (retry_race_at_.contains(guest.id()) || races_sought_ == kSearchesPerTick ||
-      racing_.size() >= most_builds(seen.fleet)) {
+      racing_.size() >= most_planned_builds(seen.fleet)) {
     return;
   }
   TERCET_PROBE("controller: sought a host to race a learner");

@@ -19,45 +19,24 @@ bool is_placed_on(const Guest* guest, const HostId& host) {
          std::ranges::count(guest->assignment().members(), host, &Member::host) > 0;
 }
 
-bool is_ahead(const KeptReplica& replica, const Guest& guest) {
-  return !guest.record.lineage.continues(replica.lineage);
-}
-
 }  // namespace
 
 KeptReplicas::KeptReplicas(const Context& context, const Mirror& mirror, ClusterState& state,
-                           const LineageMemory& memory, const RecordedStops& stops)
-    : context_(context), mirror_(mirror), state_(state), stops_(stops) {
+                           const Format5Records& format5)
+    : context_(context), mirror_(mirror), state_(state), format5_(format5) {
   read_reports();
   // So that each is looked at once, even if no host keeps it any more.
   for (const auto& [id, guest] : state.guests()) {
-    if (guest.record.suspended || stops.is_stopped(guest.record.spec, guest.record.lineage))
-      kept_.try_emplace(id);
+    if (guest.record.suspended) kept_.try_emplace(id);
   }
-  // Not by way of etcd, which would leave a moment in which the former seats serve.
-  for (const auto& [id, lineage] : memory.recollection().lineages) {
-    const Guest* guest = state.find(id);
-    if (!guest || accounts_for(guest->record, lineage)) continue;
-    remembered_[id][{memory.controller()}] = {.guest = id, .lineage = lineage};
-  }
-}
-
-void KeptReplicas::follow(const Store::Item& item) {
-  if (item.key.starts_with(keys::kStopped))
-    kept_.try_emplace(keys::guest_of_replica_config(item.key));
 }
 
 void KeptReplicas::tick() {
   read_reports();
-  read_memories();
-  for (const auto& [id, remembered] : remembered_) kept_.try_emplace(id);
+  for (const auto& [id, remembered] : format5_.remembered()) kept_.try_emplace(id);
   for (const auto& [id, kept] : kept_) {
     if (const Guest* guest = state_.find(id)) review(*guest, kept);
   }
-  std::erase_if(remembered_, [&](const auto& item) {
-    const Guest* guest = state_.find(item.first);
-    return !guest || !guest->record.suspended;
-  });
   std::erase_if(kept_, [](const auto& item) { return item.second.empty(); });
 }
 
@@ -85,36 +64,17 @@ void KeptReplicas::read_reports() {
   }
 }
 
-// What was once remembered stays true, so nothing is taken back.
-void KeptReplicas::read_memories() {
-  std::erase_if(damaged_memories_,
-                [&](const auto& each) { return mirror_.get(each.first).modified != each.second; });
-  for (const Store::Item& item : mirror_.under(keys::kRemembered)) {
-    if (std::exchange(memories_read_[item.key], item.modified) == item.modified) continue;
-    const HostId controller{item.key.substr(keys::kRemembered.size())};
-    const auto record = context_.read<KeptRecord>(item).if_sound();
-    if (!record) {
-      damaged_memories_[item.key] = item.modified;
-      continue;
-    }
-    for (const KeptReplica& entry : record->replicas) {
-      // A controller of an earlier release does not know what a rebuild has shown.
-      const Guest* guest = state_.find(entry.guest);
-      if (guest && accounts_for(guest->record, entry.lineage)) continue;
-      remembered_[entry.guest][controller] = entry;
-    }
+std::map<std::string, Lineage> KeptReplicas::later_lineages(const Guest& guest) const {
+  std::map<std::string, Lineage> known;
+  if (const auto found = format5_.remembered().find(guest.id());
+      found != format5_.remembered().end())
+    known = found->second;
+  if (const auto found = kept_.find(guest.id()); found != kept_.end()) {
+    for (const auto& [host, replica] : found->second) known[host.value] = replica.lineage;
   }
-}
-
-std::vector<std::string> KeptReplicas::who_is_ahead(const Guest& guest,
-                                                    const std::map<GuestId, ByHost>& witnesses) {
-  std::vector<std::string> ids;
-  if (const auto found = witnesses.find(guest.id()); found != witnesses.end()) {
-    for (const auto& [node, replica] : found->second) {
-      if (is_ahead(replica, guest)) ids.push_back(node.value);
-    }
-  }
-  return ids;
+  std::erase_if(known,
+                [&](const auto& each) { return guest.record.lineage.continues(each.second); });
+  return known;
 }
 
 void KeptReplicas::review(const Guest& guest, const ByHost& kept) {
@@ -122,7 +82,7 @@ void KeptReplicas::review(const Guest& guest, const ByHost& kept) {
   Assignment assignment = guest.assignment();
   bool needs_epoch = false;
   if (assignment.fresh &&
-      (std::ranges::any_of(kept, has_started) || !who_is_ahead(guest, remembered_).empty())) {
+      (std::ranges::any_of(kept, has_started) || !later_lineages(guest).empty())) {
     TERCET_PROBE("controller: a fresh guest had started");
     assignment.fresh = false;
     needs_epoch = true;
@@ -140,12 +100,10 @@ void KeptReplicas::review(const Guest& guest, const ByHost& kept) {
     state_.reassign(guest.id(), std::move(assignment));
   }
 
-  const bool ahead = stops_.is_stopped(guest.record.spec, guest.record.lineage) ||
-                     !who_is_ahead(guest, kept_).empty() ||
-                     !who_is_ahead(guest, remembered_).empty();
+  const bool ahead = !later_lineages(guest).empty();
   if (ahead == guest.record.suspended) return;
   // The record that cannot be read may be the one for which it was suspended.
-  if (!ahead && (has_damaged_report_ || !damaged_memories_.empty())) return;
+  if (!ahead && has_damaged_report_) return;
   state_.set_suspended(guest.id(), ahead);
   if (!ahead) return;
   TERCET_PROBE("controller: suspended a guest");
@@ -153,11 +111,8 @@ void KeptReplicas::review(const Guest& guest, const ByHost& kept) {
 }
 
 std::vector<KeptReplica> KeptReplicas::on(const HostId& host) const {
-  KeptRecord kept = context_.read<KeptRecord>(mirror_.get(keys::kKept + host.value))
-                        .if_sound()
-                        .value_or(KeptRecord{});
-  std::erase_if(kept.replicas, [&](const auto& each) { return state_.is_set_aside(each.guest); });
-  return kept.replicas;
+  const auto kept = context_.read<KeptRecord>(mirror_.get(keys::kKept + host.value)).if_sound();
+  return kept.value_or(KeptRecord{}).replicas;
 }
 
 bool KeptReplicas::has_unlisted_guest() const {
@@ -166,38 +121,24 @@ bool KeptReplicas::has_unlisted_guest() const {
 }
 
 std::string KeptReplicas::explain_suspension(const Guest& guest) const {
-  if (stops_.is_stopped(guest.record.spec, guest.record.lineage)) {
-    return fmt::format(
-        "etcd is older than its end: it was stopped or replaced under another copy of etcd. Run "
-        "`tercet stop {0} --force`. Or `tercet recover {0} --force` serves whatever its hosts "
-        "still have",
-        guest.name());
-  }
-  const std::vector<std::string> hosts = who_is_ahead(guest, kept_);
-  const std::string witness =
-      hosts.empty()
-          ? fmt::format("the memory of {}", fmt::join(who_is_ahead(guest, remembered_), ", "))
-          : fmt::format("its replicas on {}", fmt::join(hosts, ", "));
+  std::vector<std::string> nodes;
+  for (const auto& [node, lineage] : later_lineages(guest)) nodes.push_back(node);
   std::vector<std::string> seats;
   for (const Member& seat : guest.assignment().seats) seats.push_back(seat.host.value);
   return fmt::format(
-      "etcd is older than {}: its seats moved, or its recovery was forced, under another copy of "
+      "etcd is older than its replicas on {}: its seats moved, or its recovery was forced, under "
+      "another copy of "
       "etcd. Put "
       "back etcd's data as it was when this guest last served. If that is lost, or other guests "
       "need the present copy, start whichever of {} are down and run `tercet recover {} --force`. "
       "That goes on from those former seats, which may lack acknowledged inputs",
-      witness, fmt::join(seats, ", "), guest.name());
+      fmt::join(nodes, ", "), fmt::join(seats, ", "), guest.name());
 }
 
 uint64_t KeptReplicas::most_forced_recoveries(GuestId guest) const {
-  uint64_t most = stops_.forced_recoveries_at_stop(state_.find(guest)->record.spec).value_or(0);
-  for (const auto* witnesses : {&kept_, &remembered_}) {
-    const auto found = witnesses->find(guest);
-    if (found == witnesses->end()) continue;
-    for (const auto& [node, replica] : found->second) {
-      most = std::max(most, replica.lineage.forced_recoveries);
-    }
-  }
+  uint64_t most = 0;
+  for (const auto& [node, lineage] : later_lineages(*state_.find(guest)))
+    most = std::max(most, lineage.forced_recoveries);
   return most;
 }
 

@@ -2,9 +2,7 @@
 // that etcd has been restored from an old copy: see common/model/replica_config.h.
 //
 // If only a guest's epoch is out of date, it gets a higher one and serves on. If its seats have
-// moved since, it is suspended, for those that etcd names may lack acknowledged inputs. What
-// controllers and archivers remember shows that too: see LineageMemory. So is a guest suspended
-// that has been stopped since.
+// moved since, it is suspended, for those that etcd names may lack acknowledged inputs.
 #pragma once
 
 #include <map>
@@ -12,19 +10,16 @@
 #include <string>
 #include <vector>
 
-#include "cluster/membership/lineage_memory.h"
+#include "controller/recovery/format5_records.h"
 #include "controller/state/cluster_state.h"
-#include "controller/state/recorded_stops.h"
 
 namespace tercet::controller {
 
 class KeptReplicas {
  public:
   KeptReplicas(const cluster::Context& context, const cluster::Mirror& mirror, ClusterState& state,
-               const cluster::LineageMemory& memory, const RecordedStops& stops);
+               const Format5Records& format5);
 
-  // With each change that the mirror has taken.
-  void follow(const Store::Item& item);
   void tick();
 
   std::vector<KeptReplica> on(const HostId& host) const;
@@ -41,21 +36,16 @@ class KeptReplicas {
   using ByHost = std::map<HostId, KeptReplica>;
 
   void read_reports();
-  void read_memories();
-  static std::vector<std::string> who_is_ahead(const Guest& guest,
-                                               const std::map<GuestId, ByHost>& witnesses);
+  // The hosts, and the witnesses of format 5, that know of a later lineage than etcd has.
+  std::map<std::string, Lineage> later_lineages(const Guest& guest) const;
   void review(const Guest& guest, const ByHost& kept);
 
   const cluster::Context& context_;
   const cluster::Mirror& mirror_;
   ClusterState& state_;
-  const RecordedStops& stops_;
+  const Format5Records& format5_;
   std::map<std::string, Store::Revision> read_;  // The reports that `kept_` was made from.
   std::map<GuestId, ByHost> kept_;               // Only those that bear the seal.
-  // By the controller's name in place of a host's, and with nothing but the lineage.
-  std::map<GuestId, ByHost> remembered_;
-  std::map<std::string, Store::Revision> memories_read_;
-  std::map<std::string, Store::Revision> damaged_memories_;
   bool has_damaged_report_ = false;
   // Each has had an epoch for keeping a replica under the present one. An honest host needs no
   // second.

@@ -38,19 +38,12 @@ ptrdiff_t quorum_of(const Guest& guest) {
 
 KeptSpecs::KeptSpecs(const Context& context, const Mirror& mirror, FailureDetector& detector,
                      ClusterState& state, ModuleStore& modules)
-    : context_(context),
-      mirror_(mirror),
-      detector_(detector),
-      state_(state),
-      modules_(modules),
-      retriever_(context, detector, modules) {}
+    : context_(context), mirror_(mirror), detector_(detector), state_(state), modules_(modules) {}
 
 void KeptSpecs::tick() {
   ask_hosts();
   has_news_ |= weigh_again_at_ && context_.loop.now() >= *weigh_again_at_;
   if (std::exchange(has_news_, false)) weigh();
-  retriever_.tick();
-  if (!modules_.are_on_hosts() && context_.loop.now() >= next_retrieval_) retrieve_modules();
 }
 
 void KeptSpecs::ask_hosts() {
@@ -122,7 +115,7 @@ void KeptSpecs::weigh() {
     ReplicaConfig config = newest_config(testimony.holdings);
     const Guest* guest = state_.find(id);
     if (!guest) {
-      if (!state_.is_set_aside(id)) unlisted_[id] = config.spec;
+      unlisted_[id] = config.spec;
       continue;
     }
     catch_up(*guest, std::move(config));
@@ -232,31 +225,12 @@ void KeptSpecs::restore(const Guest& guest, GuestSpec spec) {
     record.upgrade_id.clear();  // Its order is withdrawn, and may be given again.
   }
   state_.revise(record, record.assignment);
-  next_retrieval_ = {};
 }
 
-// It remembers nothing of restore(), so a new leader goes on where the last one stopped.
-void KeptSpecs::retrieve_modules() {
-  bool lacks_one = false;
-  for (const auto& [id, guest] : state_.guests()) {
-    if (!guest.record.spec.first_revision) continue;
-    std::vector<HostId> holders;
-    for (const HostId& seat : guest.assignment().seat_hosts()) {
-      if (detector_.status_of(Role::kHost, seat.value).liveness == Liveness::kUp)
-        holders.push_back(seat);
-    }
-    for (const std::string& module : modules_of(guest.record.spec)) {
-      lacks_one |= !retriever_.require(module, guest.record.spec, holders).value_or(false);
-    }
-  }
-  retriever_.forget_results();
-  next_retrieval_ =
-      context_.loop.now() + (lacks_one ? timings::kKeptQuestionGap : timings::kModuleRetention / 2);
-}
-
-bool KeptSpecs::has_guest_of(GuestId succession) const {
-  return std::ranges::any_of(
-      unlisted_, [&](const auto& item) { return succession_of(item.second) == succession; });
+bool KeptSpecs::has_live_guest_of(GuestId succession, const Successions& successions) const {
+  return std::ranges::any_of(unlisted_, [&](const auto& item) {
+    return succession_of(item.second) == succession && successions.check_is_live(item.second);
+  });
 }
 
 bool KeptSpecs::is_held_from(const GuestSpec& spec) const {

@@ -1,7 +1,7 @@
 // The settings of the replicas that hosts keep without serving them, and what follows from those
 // when etcd has been restored from an old copy.
 //
-// A guest that was upgraded since the copy gets its settings and its modules back from its hosts.
+// A guest that was upgraded since the copy gets its settings back from its hosts.
 // They refuse to serve it until then: see ReplicaConfig::follows(). Otherwise no new replica could
 // load its state, and its next upgrade would bring back the old code. The same goes for an upgrade
 // that was only ordered. If that cannot go on, it is counted as over, and the hosts then serve.
@@ -14,7 +14,8 @@
 #include <set>
 #include <string>
 
-#include "controller/modules/module_retriever.h"
+#include "controller/modules/module_store.h"
+#include "controller/state/successions.h"
 
 namespace tercet::controller {
 
@@ -25,14 +26,11 @@ class KeptSpecs {
 
   void tick();
   void on_holdings(const HostId& from, const cluster::Holdings& holdings);
-  void on_chunk(const HostId& from, const cluster::Chunk& chunk) {
-    retriever_.on_chunk(from, chunk);
-  }
 
   // Whether a kept guest of another tenant has its name or its host name.
   bool is_held_from(const GuestSpec& spec) const;
-  // Whether hosts keep a guest of that succession, which etcd does not list.
-  bool has_guest_of(GuestId succession) const;
+  // Whether hosts keep a guest of that succession that etcd does not list, and that has not ended.
+  bool has_live_guest_of(GuestId succession, const Successions& successions) const;
 
  private:
   struct Witness {
@@ -54,21 +52,18 @@ class KeptSpecs {
   bool may_go_on(const ReplicaConfig& config, const Guest& guest);
   bool has_not_begun(const GuestSpec& spec, const Guest& guest);
   void restore(const Guest& guest, GuestSpec spec);
-  void retrieve_modules();
 
   const cluster::Context& context_;
   const cluster::Mirror& mirror_;
   FailureDetector& detector_;
   ClusterState& state_;
   ModuleStore& modules_;
-  ModuleRetriever retriever_;
   std::map<HostId, Witness> witnesses_;
   bool has_news_ = false;
   // Since when enough seats have shown no sign of an order that another keeps.
   std::map<GuestId, RealTime> unbegun_since_;
   std::optional<RealTime> weigh_again_at_;
   std::map<GuestId, GuestSpec> unlisted_;
-  RealTime next_retrieval_;
 };
 
 }  // namespace tercet::controller

@@ -161,8 +161,7 @@ Outcome<const Guest*> Quarantine::release_for_stop(const std::string& name, bool
   for (const HostId& host : guest.hosts) {
     parts_.state.write_tombstone(host, {.guest = guest.spec.id, .stopped = true});
   }
-  parts_.chain.append({{keys::kGuests + name, std::nullopt}, {keys::kSpecs + name, std::nullopt}});
-  parts_.state.end_quarantine(name);
+  parts_.state.delete_quarantined(name);
   return nullptr;
 }
 

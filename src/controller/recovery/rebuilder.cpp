@@ -8,10 +8,9 @@
 #include "cluster/records/keys.h"
 #include "common/base/hash.h"
 #include "common/base/probe.h"
-#include "common/spec/replica_memory.h"
+#include "common/model/shard_choice.h"
 #include "controller/policy/gateway_policy.h"
 #include "controller/policy/timings.h"
-#include "controller/recovery/lost_records.h"
 
 namespace tercet::controller {
 namespace {
@@ -19,29 +18,12 @@ namespace {
 using namespace cluster;
 using Verdict = RebuildVerdict::Kind;
 
-// No swap is made without a notice. The last one's learner was told of all before it, so only the
-// last can be unknown to the disks, unless that learner is lost.
-bool has_moved_on(const Lineage& remembered, const Evidence& evidence) {
-  const ReplicaConfig& newest = newest_config(evidence.holdings);
-  if (remembered.forced_recoveries != newest.lineage.forced_recoveries ||
-      !remembered.continues(newest.lineage)) {
-    return false;
-  }
-  const uint64_t unknown = (remembered.swaps - newest.lineage.swaps) % kLeap;
-  const bool has_notice = std::ranges::any_of(evidence.holdings, [&](const auto& item) {
-    const std::optional<SwapNotice>& notice = item.second.notice;
-    return notice &&
-           std::pair(notice->epoch, notice->version) >= std::pair(newest.epoch, newest.version);
-  });
-  return has_notice ? unknown > 1 && evidence.lost.empty() : unknown > 0;
-}
-
 }  // namespace
 
 Rebuilder::Rebuilder(const Context& context, const Parts& parts)
     : context_(context),
       parts_(parts),
-      retriever_(context, parts.detector, parts.modules),
+      retriever_(parts.modules),
       are_all_listed_(parts.mirror.get(keys::kAllListed).value.has_value()) {
   if (parts.mirror.get(keys::kRebuilding).value) {
     open_until_ = context.loop.now() + timings::kRebuildOpen;
@@ -79,36 +61,10 @@ void Rebuilder::on_holdings(const HostId& from, const Holdings& holdings) {
   for (const std::string& module : holdings.modules) round_->module_holders[module].push_back(from);
 }
 
-// For what was withdrawn or revoked under a lost etcd, in case no controller's disk is left.
-void Rebuilder::ask_archivers() {
-  next_poll_ = context_.loop.now() + 4 * timings::kTick;
-  std::vector<ArchiverAddress> unheard = parts_.archivers.all();
-  std::erase_if(unheard, [&](const auto& archiver) { return archivers_heard_.contains(archiver); });
-  if (unheard.empty()) return;
-  const auto put_back = [this](archive::ArchiverPoll::Answers<archive::AskFormerSites> answers) {
-    for (auto& [archiver, sites] : answers) {
-      archivers_heard_.insert(archiver);
-      for (archive::SiteRecords& site : sites) {
-        // One archiver may be out of date, so its word lets nobody in.
-        std::erase_if(site.records,
-                      [](const auto& record) { return record.key.starts_with(keys::kTenants); });
-        LostRecords{context_, parts_.mirror, parts_.chain, parts_.lasting}.put_back(site);
-      }
-    }
-    next_poll_ = context_.loop.now() + timings::kPulsePeriod;
-    poll_.reset();
-  };
-  poll_ = archive::ArchiverPoll::ask(context_.loop, context_.network, unheard,
-                                     archive::AskFormerSites{}, timings::kDiskQuestionPatience,
-                                     put_back);
-}
-
 void Rebuilder::tick() {
   const RealTime now = context_.loop.now();
-  retriever_.tick();
   has_been_open_ |= is_open();
-  if (!poll_ && now >= next_poll_) ask_archivers();
-  if (round_ && ((round_->awaited.empty() && !poll_) || now >= round_->deadline)) {
+  if (round_ && (round_->awaited.empty() || now >= round_->deadline)) {
     conclude(*std::exchange(round_, std::nullopt));
   }
   if (open_until_ && now >= *open_until_) {
@@ -118,20 +74,8 @@ void Rebuilder::tick() {
   if (!open_until_ && !parts_.state.guests().empty() && !is_needed()) declare_all_listed();
 }
 
-// An archiver's word is not enough, since it may have come from a site that is lost whole.
 bool Rebuilder::is_needed() const {
-  if (are_all_listed_ || has_been_open_) return false;
-  const auto misses_one = [&](const LineageMemory::Recollection& remembered) {
-    return std::ranges::any_of(remembered.bearers, [&](const auto& bearer) {
-      return !parts_.state.find(bearer.first) && !parts_.state.quarantined().contains(bearer.first);
-    });
-  };
-  return parts_.kept.has_unlisted_guest() || misses_one(parts_.memory.recollection()) ||
-         std::ranges::any_of(parts_.mirror.under(keys::kRecalled), [&](const Store::Item& item) {
-           const std::string node = item.key.substr(keys::kRecalled.size());
-           return parts_.mirror.get(keys::kControllers + node).value &&
-                  misses_one(LineageMemory::recalled_in(item));
-         });
+  return !are_all_listed_ && !has_been_open_ && parts_.kept.has_unlisted_guest();
 }
 
 void Rebuilder::declare_all_listed() {
@@ -145,9 +89,6 @@ void Rebuilder::cancel(const Refusal& why) {
 // Deciding.
 
 void Rebuilder::weigh(Round& round) {
-  round.remembered = parts_.memory.recollection();
-  for (const Store::Item& item : parts_.mirror.under(keys::kRecalled))
-    round.remembered.add(LineageMemory::recalled_in(item));
   for (auto& [guest, claims] : round.claims) {
     VerifiedClaims& testimony = round.guests[guest] = weigh_claims(context_.seal_key, claims);
     const auto is_doubted = [&](const auto& item) { return round.order.lost.contains(item.first); };
@@ -161,7 +102,7 @@ void Rebuilder::weigh(Round& round) {
     if (!testimony.is_proven) continue;
     const GuestSpec& spec = newest_config(testimony.holdings).spec;
     proven_format_ = std::max(proven_format_, spec.format);
-    round.namesakes[spec.name].push_back({guest, spec.born});
+    if (parts_.successions.check_is_live(spec)) round.namesakes[spec.name].insert(guest);
   }
 }
 
@@ -232,13 +173,12 @@ Result<Revival> Rebuilder::judge(const Round& round, GuestId guest) const {
   if (testimony.is_proven) {
     const Result<> named = check_bears_its_name(round, newest_config(evidence.holdings).spec);
     proven = named.and_then([&] { return prove(evidence, now); });
-    if (proven) proven = heed_memory(round, *proven, evidence);
-    if (proven) proven = check_witnesses(*proven, evidence).map([&] { return *proven; });
   }
   if (proven) return proven;
   if (round.order.forced.contains(guest)) {
-    return guess(evidence, now).and_then([&](const Revival& guessed) {
-      return heed_memory(round, guessed, evidence);
+    return guess(evidence, now).map([&](Revival guessed) {
+      parts_.successions.overrule(guessed.spec);
+      return guessed;
     });
   }
   return fail(
@@ -247,87 +187,15 @@ Result<Revival> Rebuilder::judge(const Round& round, GuestId guest) const {
       proven.error().message, guest);
 }
 
-// Of two seats that were replaced while they were down, only the third had notice. If that one is
-// lost, their disks pass for current, and the archivers may be all that knows better.
-Result<> Rebuilder::check_witnesses(const Revival& revival, const Evidence& evidence) const {
-  const std::string& name = revival.spec.archive.value.set;
-  const auto is_lost = [&](const HostId& seat) { return !evidence.holdings.contains(seat); };
-  if (name.empty() || std::ranges::none_of(newest_config(evidence.holdings).seats, is_lost))
-    return {};
-  if (const auto sets = parts_.archivers.sets(); sets.contains(name) && sets.at(name).has_quorum())
-    return {};
-  return fail(
-      "with a seat lost, only its archivers may know of later seats. Start them, with empty disks "
-      "if theirs are gone");
-}
-
-// A guest is suspended if it has fewer forced recoveries than a controller remembers. One that was
-// ordered for these very seats, and is on none of their disks, has not taken place.
-Result<Revival> Rebuilder::heed_memory(const Round& round, Revival revival,
-                                       const Evidence& evidence) const {
-  uint64_t& forced = revival.lineage.forced_recoveries;
-  if (parts_.stops.is_stopped(revival.spec, revival.lineage)) {
-    if (!revival.forced) return fail("it was stopped or replaced while these hosts were away");
-    forced = *parts_.stops.forced_recoveries_at_stop(revival.spec) + 1;
-  }
-  const auto found = round.remembered.lineages.find(revival.spec.id);
-  if (found == round.remembered.lineages.end()) return revival;
-  const Lineage& remembered = found->second;
-  if (revival.forced) forced = std::max(forced, remembered.forced_recoveries + 1);
-  const ReplicaConfig& newest = newest_config(evidence.holdings);
-  if (!revival.forced && has_moved_on(remembered, evidence)) {
-    return fail(
-        "a controller or archiver remembers later seats than these disks do. Start its other "
-        "hosts");
-  }
-  if (remembered.forced_recoveries <= forced) return revival;
-
-  // An earlier rebuild that no disk heard of has leapt from the same seats.
-  const bool has_same_seats = remembered.first_seats == newest.lineage.first_seats &&
-                              remembered.swaps >= newest.lineage.swaps &&
-                              (remembered.swaps - newest.lineage.swaps) % kLeap == 0;
-  if (!has_same_seats || !revival.rebuilt_from) {
-    return fail(
-        "its recovery was once forced, and these disks have not heard of that. If it then served "
-        "on other hosts, start those");
-  }
-  forced = remembered.forced_recoveries;
-  return revival;
-}
-
-// An etcd that was old or new may give a later guest a lower id, and a calendar may have been set
-// back. So one guest is later than another only by two of three signs: the id, the time of its
-// deployment, and what nodes remember, if they know both. Otherwise the operator must choose.
+// With a register, only one guest of a name is live. Without one, the operator must choose.
 Result<> Rebuilder::check_bears_its_name(const Round& round, const GuestSpec& spec) const {
+  TERCET_TRY(parts_.successions.check_is_live(spec));
   if (round.order.forced.contains(spec.id)) return {};
-  const LineageMemory::Bearer own{spec.id, spec.born};
-  const auto last = round.remembered.bearer_of(spec.name);
-  const auto is_later = [&](const LineageMemory::Bearer& one, const LineageMemory::Bearer& other) {
-    const auto& known = round.remembered.lineages;
-    const bool knows_both = known.contains(one.guest) && known.contains(other.guest);
-    if (knows_both && last == other) return false;
-    const bool is_last = knows_both && last == one;
-    return (one.guest > other.guest) + (one.born >= other.born) + is_last >= 2;
-  };
-  // Only etcd knew whether a large ledger was set aside for a successor that had yet to start.
-  const std::string_view fate =
-      most_cold_pages_of(spec) == 0
-          ? "it has probably been stopped"
-          : "it was stopped, or `tercet restore --replace` was replacing it. If such a restore had "
-            "not ended, this may be the only copy: force its rebuild, and then repeat the restore";
-  for (const LineageMemory::Bearer& rival : round.namesakes.at(spec.name)) {
-    if (rival == own) continue;
-    if (round.order.forced.contains(rival.guest))
-      return fail("you have chosen guest {}, which has its name", rival.guest);
-    if (is_later(rival, own))
-      return fail("the later guest {} has its name, so {}", rival.guest, fate);
-    if (!is_later(own, rival)) {
-      return fail("guest {} has its name too, and nothing shows which had it last", rival.guest);
-    }
-  }
-  if (last && last != own && is_later(*last, own)) {
-    return fail("the later guest {} has its name, so {}. Start that one's hosts", last->guest,
-                fate);
+  for (const GuestId rival : round.namesakes.at(spec.name)) {
+    if (rival == spec.id) continue;
+    if (round.order.forced.contains(rival))
+      return fail("you have chosen guest {}, which has its name", rival);
+    return fail("guest {} has its name too, and nothing shows which had it last", rival);
   }
   return {};
 }
@@ -347,8 +215,14 @@ Result<> Rebuilder::check_fits(const Round& round, const Revival& revival) const
   if (state.find(spec.name) || is_reserved) {
     return fail("another guest has its name. To have this one instead, stop that one");
   }
+  if (const Outcome<> free = parts_.successions.check_name(spec, nullptr); !free)
+    return fail("{}", free.error().message);
   for (const auto& [id, other] : state.guests()) {
-    if (!spec.host_name.empty() && other.record.spec.host_name == spec.host_name) {
+    if (clash_over_a_service(spec, other.record.spec))
+      return fail("{} has a name of its service. To have this one instead, stop that one",
+                  other.name());
+    if (!spec.host_name.empty() && other.record.spec.host_name == spec.host_name &&
+        !are_of_one_service(spec, other.record.spec)) {
       return fail("{} has its host name. To have this one instead, stop that one", other.name());
     }
   }
@@ -376,7 +250,7 @@ Result<bool> Rebuilder::has_modules(Round& round, const GuestSpec& spec) {
   if (round.order.dry_run) return false;
   bool has_all = true;
   for (const std::string& module : modules_of(spec)) {
-    const Result<bool> has = retriever_.require(module, spec, round.module_holders[module]);
+    const Result<bool> has = retriever_.require(module, round.module_holders[module]);
     // A retired one that no host has is one that no replica has had to load.
     const bool is_current =
         module == spec.module || (spec.upgrade && module == spec.upgrade->to.module);
@@ -393,7 +267,7 @@ void Rebuilder::drop_unbegun_upgrade(Round& round, GuestSpec& spec) {
   const Revision& next = spec.upgrade->to;
   const auto has_begun = [&](const auto& item) { return item.second.last_upgrade >= next.number; };
   const std::vector<HostId>& holders = round.module_holders[next.module];
-  const bool is_to_be_had = retriever_.require(next.module, spec, holders).has_value();
+  const bool is_to_be_had = retriever_.require(next.module, holders).has_value();
   if (is_to_be_had || holders.size() >= kQuorum) return;
   if (std::ranges::any_of(round.guests.at(spec.id).holdings, has_begun)) return;
   TERCET_PROBE("rebuild: dropped an upgrade that had not begun");
@@ -407,6 +281,7 @@ Result<> Rebuilder::revive(const Round& round, const Revival& revival) {
   Assignment assignment{.version = revival.version,
                         .epoch = revival.epoch,
                         .fresh = false,
+                        .format = state.format(),
                         .known_tokens = round.guests.at(revival.spec.id).tokens};
   for (const HostId& seat : revival.seats) {
     assignment.seats.push_back(state.member_on_or_nowhere(seat));
@@ -421,10 +296,13 @@ Result<> Rebuilder::revive(const Round& round, const Revival& revival) {
   TERCET_PROBE("rebuild: a guest is back in etcd");
   context_.log(fmt::format("{}: rebuilt from the disks of {}{}", revival.spec.name,
                            fmt::join(revival.seats, ", "), revival.forced ? ", by force" : ""));
-  state.revive({.spec = revival.spec,
-                .assignment = std::move(assignment),
-                .lineage = revival.lineage,
-                .rebuilt_from = revival.rebuilt_from});
+  parts_.chain.together([&] {
+    state.revive({.spec = revival.spec,
+                  .assignment = std::move(assignment),
+                  .lineage = revival.lineage,
+                  .rebuilt_from = revival.rebuilt_from});
+    parts_.successions.begin(revival.spec);
+  });
   parts_.actions.note(round.order.by, {.verb = "rebuild",
                                        .subject = revival.spec.name,
                                        .detail = revival.forced ? "by force" : ""});

@@ -1,4 +1,4 @@
-// Puts back into etcd the guests that hosts keep and etcd does not list: see docs/rebuild.md.
+// Puts back into etcd the guests that hosts keep and etcd does not list: see docs/backups.md.
 //
 // Each round asks the hosts afresh, and writes each guest that it can prove in one transaction. It
 // deletes nothing. So a round may be repeated, and may be cut short anywhere.
@@ -13,15 +13,12 @@
 #include <optional>
 #include <set>
 
-#include "cluster/membership/lineage_memory.h"
 #include "controller/modules/module_retriever.h"
 #include "controller/policy/evidence.h"
 #include "controller/recovery/kept_replicas.h"
 #include "controller/recovery/testimony.h"
 #include "controller/state/action_log.h"
-#include "controller/state/archiver_sets.h"
-#include "controller/state/lasting_writer.h"
-#include "controller/state/recorded_stops.h"
+#include "controller/state/successions.h"
 
 namespace tercet::controller {
 
@@ -35,10 +32,7 @@ class Rebuilder {
     const Health& health;
     ModuleStore& modules;
     ActionLog& actions;
-    const cluster::LineageMemory& memory;
-    const ArchiverSets& archivers;
-    LastingWriter& lasting;
-    const RecordedStops& stops;
+    Successions& successions;
     const KeptReplicas& kept;
   };
 
@@ -46,15 +40,12 @@ class Rebuilder {
 
   void start_round(RebuildOrder order, Done<RebuildReport> done);
   void on_holdings(const HostId& from, const cluster::Holdings& holdings);
-  void on_chunk(const HostId& from, const cluster::Chunk& chunk) {
-    retriever_.on_chunk(from, chunk);
-  }
   void tick();
   void cancel(const Refusal& why);
   // Meanwhile no guest may start: it could take the name, or two hosts, of one that is to come
   // back.
   bool is_under_way() const { return round_ || context_.loop.now() < under_way_until_; }
-  // A controller or a host knows of guests that this etcd has lost, and no rebuild has begun.
+  // A host keeps guests that this etcd has lost, and no rebuild has begun.
   bool is_needed() const;
   // Hosts may join with the disks that they have.
   bool is_open() const { return open_until_.has_value(); }
@@ -73,20 +64,15 @@ class Rebuilder {
     std::map<GuestId, std::map<HostId, ReplicaOnDisk>> claims;
     std::map<GuestId, VerifiedClaims> guests;  // Once the claims have been weighed.
     std::map<std::string, std::vector<HostId>> module_holders;
-    std::map<std::string, std::vector<cluster::LineageMemory::Bearer>>
-        namesakes;                                    // Those that are proven.
-    cluster::LineageMemory::Recollection remembered;  // By any controller or archiver.
+    std::map<std::string, std::set<GuestId>> namesakes;  // Those that are proven and live.
   };
 
-  void ask_archivers();
   void weigh(Round& round);
   void conclude(Round round);
   void declare_all_listed();
   void expect_another_round(const RebuildReport& report);
   Result<Revival> judge(const Round& round, GuestId guest) const;
   Result<> check_bears_its_name(const Round& round, const GuestSpec& spec) const;
-  Result<Revival> heed_memory(const Round& round, Revival revival, const Evidence& evidence) const;
-  Result<> check_witnesses(const Revival& revival, const Evidence& evidence) const;
   Result<> check_fits(const Round& round, const Revival& revival) const;
   Result<bool> has_modules(Round& round, const GuestSpec& spec);
   void drop_unbegun_upgrade(Round& round, GuestSpec& spec);
@@ -96,9 +82,6 @@ class Rebuilder {
   const Parts parts_;
   ModuleRetriever retriever_;
   std::optional<Round> round_;
-  std::unique_ptr<archive::ArchiverPoll> poll_;
-  std::set<ArchiverAddress> archivers_heard_;
-  RealTime next_poll_ = RealTime::min();
   std::optional<RealTime> open_until_;  // While etcd has keys::kRebuilding.
   RealTime under_way_until_ = RealTime::min();
   bool has_been_open_ = false;

@@ -1,7 +1,5 @@
 #include "controller/state/agreed_calendar.h"
 
-#include "common/base/format_rules.h"
-
 namespace tercet::controller {
 namespace {
 
@@ -14,7 +12,6 @@ Duration median_nearest_to_zero(std::vector<Duration> leads) {
 }  // namespace
 
 bool awaits_calendars(const ClusterState& state, const FailureDetector& detector) {
-  if (!format_rules::reports_calendars(state.format())) return false;
   std::map<std::string, bool> is_heard;
   const auto count = [&](Role role, const cluster::NodeRecord& record) {
     const NodeStatus node = detector.status_of(role, record.id);

@@ -17,10 +17,7 @@ constexpr size_t kArchivedPerLook = 4;
 bool may_be_given(const ArchiverSets::Set& set, const GuestSpec& spec,
                   const Assignment& assignment) {
   const Archiving archiving = archiving_of(spec, assignment);
-  if (set.members.size() > set.size &&
-      (archiving == Archiving::kListed || !archive::knows_all_messages(assignment.format))) {
-    return false;
-  }
+  if (set.members.size() > set.size && archiving == Archiving::kListed) return false;
   return archiving != Archiving::kNone || set.has_quorum();
 }
 
@@ -39,7 +36,6 @@ ArchiverSets::ArchiverSets(const cluster::Context& context, const cluster::Mirro
 }
 
 void ArchiverSets::amend_new_guest(GuestSpec& spec, Assignment& assignment) const {
-  if (!format_rules::has_archive(assignment.format)) return;
   const std::map<std::string, Set> known = sets();
   const auto* set = set_for(known, spec, assignment);
   std::string& named = spec.archive.value.set;
@@ -96,10 +92,19 @@ std::vector<ArchiverStatus> ArchiverSets::status() const {
   for (const cluster::ArchiverRecord& record : records()) {
     const auto watch = watches_.find({record.id, record.address});
     const auto answer = watch == watches_.end() ? std::nullopt : watch->second.answer();
-    status.push_back(answer
-                         ? ArchiverStatus{record, true, answer->health.guests, answer->health.bytes,
-                                          answer->is_refilling, answer->awaits_first_refill}
-                         : ArchiverStatus{record});
+    ArchiverStatus& each = status.emplace_back(ArchiverStatus{record});
+    if (!answer) continue;
+    const archive::AskRoom::Answer& room = answer->room;
+    // An answer from before the rise to format 6 names no peers, and says nothing of its hearing.
+    const bool predates_format = go_by_quorum() && record.set_size > 1 && answer->peers.empty();
+    each = {record,
+            true,
+            room.health.guests,
+            room.health.bytes,
+            room.is_refilling,
+            room.awaits_first_refill,
+            answer->counts && !predates_format,
+            answer->unheard};
   }
   return status;
 }
@@ -107,6 +112,25 @@ std::vector<ArchiverStatus> ArchiverSets::status() const {
 bool ArchiverSets::answers(const ArchiverAddress& archiver) const {
   const auto watch = watches_.find(archiver);
   return watch != watches_.end() && watch->second.answer();
+}
+
+bool ArchiverSets::is_a_peer(const std::string& archiver) const {
+  return std::ranges::any_of(watches_, [&](const auto& watch) {
+    const auto& answer = watch.second.answer();
+    return answer && std::ranges::count(answer->peers, archiver) > 0;
+  });
+}
+
+std::vector<std::string> ArchiverSets::spent_forgettings() const {
+  std::vector<std::string> spent;
+  for (const Store::Item& item : mirror_.under(cluster::keys::kForgottenArchivers)) {
+    const std::string id = item.key.substr(cluster::keys::kForgottenArchivers.size());
+    if (mirror_.get(cluster::keys::kArchivers + id).value ||
+        (!is_a_peer(id) &&
+         std::ranges::all_of(all(), std::bind_front(&ArchiverSets::answers, this))))
+      spent.push_back(item.key);
+  }
+  return spent;
 }
 
 bool ArchiverSets::has_run_since(const ArchiverAddress& archiver, Store::Revision revision) const {
@@ -139,7 +163,7 @@ const std::pair<const std::string, ArchiverSets::Set>* ArchiverSets::set_for(
 }
 
 bool ArchiverSets::can_archive(const GuestSpec& new_guest) const {
-  return format_rules::has_archive(state_.format()) && set_for(sets(), new_guest, {}) != nullptr;
+  return set_for(sets(), new_guest, {}) != nullptr;
 }
 
 // One small disk does not hold up a set, as one lost archiver does not.
@@ -150,7 +174,7 @@ bool ArchiverSets::has_room(const Set& set, const GuestSpec& spec, uint64_t modu
   size_t roomy = 0, full = 0;
   for (const ArchiverAddress& member : set.members) {
     if (!answers(member)) continue;
-    const archive::AskRoom::Answer& room = *watches_.at(member).answer();
+    const archive::AskRoom::Answer& room = watches_.at(member).answer()->room;
     const auto use = std::ranges::find(room.uses, spec.tenant, &archive::AskRoom::Use::tenant);
     const uint64_t used = is_restore || use == room.uses.end() ? 0 : use->bytes;
     const bool has_it = std::ranges::count(room.blobs, checksum(hash)) > 0;
@@ -164,11 +188,25 @@ Outcome<> ArchiverSets::check_room(const GuestSpec& spec, uint64_t module_size,
   const std::map<std::string, Set> known = sets();
   const auto* best = set_for(known, spec, {});
   if (!best || module_size == 0) return {};
+  // A restore or an upgrade must not be refused for a setting that the guest has had all along.
+  const bool is_new =
+      spec.archive.value.restored_as == RestoredAs::kNothing && !state_.find(spec.id);
+  constexpr uint64_t kLeastBytesOfRequest = 64;
+  const uint64_t history =
+      is_new ? spec.archive.value.retention / 1s * kLeastBytesOfRequest * spec.rate_limit : 0;
   for (const auto& [name, set] : known) {
     // A new guest's id, which it has yet to get, chooses among sets of one kind.
     const bool may_get =
         spec.archive.value.set.empty() ? set.tenant == best->second.tenant : name == best->first;
-    if (!may_get || has_room(set, spec, module_size, hash)) continue;
+    if (!may_get) continue;
+    if (history > 0 && !has_room(set, spec, history, {})) {
+      return refuse(Refusal::Kind::kNoRoom,
+                    "at its --rate-limit of {}, even the smallest requests would leave {} MiB in "
+                    "the archive within its --retention-hours, and the archivers lack that room: "
+                    "lower either, or give the archivers larger disks",
+                    spec.rate_limit, history >> 20);
+    }
+    if (has_room(set, spec, module_size, hash)) continue;
     return refuse(Refusal::Kind::kNoRoom,
                   "the archivers have no room for more of this tenant's modules and stopped "
                   "guests: wait until earlier ones expire, or give the archivers larger disks "
@@ -180,8 +218,7 @@ Outcome<> ArchiverSets::check_room(const GuestSpec& spec, uint64_t module_size,
 Archiving ArchiverSets::archiving_of(const Guest& guest) const {
   const Assignment& assignment = guest.assignment();
   const Archiving recorded = tercet::archiving_of(guest.record.spec, assignment);
-  if (recorded != Archiving::kNone || !format_rules::has_archive(assignment.format))
-    return recorded;
+  if (recorded != Archiving::kNone) return recorded;
   // Settings of format 3 name no set, so only the log tells that such a guest had one.
   const bool is_fed = guest.report && !guest.report->archive.value.behind.empty();
   const bool may_get_a_set =
@@ -199,10 +236,8 @@ void ArchiverSets::tick() {
   std::erase_if(watches_,
                 [&](const auto& watch) { return std::ranges::count(listed, watch.first) == 0; });
   for (const ArchiverAddress& each : listed) {
-    const bool tells_room = archive::knows_all_messages(state_.format());
-    const auto watch =
-        watches_.try_emplace(each, context_.loop, context_.network, each, tells_room).first;
-    if (tells_room) watch->second.ask_for_room();
+    watches_.try_emplace(each, context_.loop, context_.network, each)
+        .first->second.set_format(state_.format());
   }
 
   assign_sets(known);
@@ -216,7 +251,6 @@ void ArchiverSets::assign_sets(const std::map<std::string, Set>& known) {
     const Assignment& assignment = guest.assignment();
     const auto* set = set_for(known, guest.record.spec, assignment);
     if (!set || set->second.for_assignment() == assignment.archivers || guest.is_being_stopped ||
-        !format_rules::has_archive(assignment.format) ||
         !may_be_given(set->second, guest.record.spec, assignment) ||
         (assignment.archivers.empty() && ++newly_archived > kArchivedPerLook)) {
       continue;
@@ -232,19 +266,22 @@ void ArchiverSets::assign_sets(const std::map<std::string, Set>& known) {
   }
 }
 
-// A forced rebuild goes by an old disk, so its epoch may be below one that archivers have followed.
-// With no force, that later epoch may be the true guest's, and this one must stay shut out.
+// An old etcd gives out epochs again. A higher one does no harm, since its gateway adopts no log
+// that is behind the archive. In format 5 nothing checks that, so only force raises it.
 void ArchiverSets::raise_refused_epochs() {
   std::vector<std::pair<GuestId, Assignment>> changes;
   for (const auto& [id, guest] : state_.guests()) {
-    if (guest.record.lineage.forced_recoveries == 0 || guest.is_being_stopped ||
-        !guest.is(GuestState::kServing) ||
-        guest.report->archive.value.later_epoch <= guest.assignment().epoch) {
-      continue;
-    }
+    if (!guest.report || guest.is_being_stopped || guest.record.suspended) continue;
+    const ArchiveReport& archive = guest.report->archive.value;
+    const bool may_rise =
+        archive::goes_by_quorum(guest.assignment().format)
+            ? archive.wait.value != ArchiveWaitCause::kSeatsBehind &&
+                  !guest.is(GuestState::kDeposed)
+            : guest.record.lineage.forced_recoveries > 0 && guest.is(GuestState::kServing);
+    if (!may_rise || archive.is_fenced || archive.later_epoch < guest.assignment().epoch) continue;
     Assignment& raised = changes.emplace_back(id, guest.assignment()).second;
-    raised.epoch = {guest.report->archive.value.later_epoch.value + 1};
-    raised.forced = false;
+    raised.epoch = {archive.later_epoch.value + 1};
+    raised.forced = raised.forced && guest.is(GuestState::kRecovering);
     context_.log(
         fmt::format("{}: a new epoch, since an archiver knows of a later one", guest.name()));
   }

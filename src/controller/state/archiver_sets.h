@@ -42,7 +42,12 @@ class ArchiverSets {
   // take room if its `hash` is given, and the archivers have it.
   Outcome<> check_room(const GuestSpec& spec, uint64_t module_size,
                        const std::string& hash = {}) const;
-  bool keep_rosters() const { return archive::knows_all_messages(state_.format()); }
+  bool go_by_quorum() const { return archive::goes_by_quorum(state_.format()); }
+  // Whether an archiver that answers has it for a peer. It need not have registered in this etcd.
+  bool is_a_peer(const std::string& archiver) const;
+  // The keys of kForgottenArchivers that have done their work. In a copy of etcd that was put back
+  // much later, one would drop an archiver that had returned.
+  std::vector<std::string> spent_forgettings() const;
   // Not kNone if its gateway feeds an archive, or if it is still to be given a set.
   Archiving archiving_of(const Guest& guest) const;
 

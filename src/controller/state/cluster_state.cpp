@@ -8,7 +8,6 @@
 #include "cluster/records/env_encryption.h"
 #include "cluster/records/keys.h"
 #include "common/base/check.h"
-#include "common/base/format_rules.h"
 #include "common/base/hash.h"
 #include "common/base/probe.h"
 #include "controller/policy/footprint.h"
@@ -23,13 +22,6 @@ using namespace cluster;
 
 constexpr const char* kDrainByRoll = R"({"roll":true})";
 
-struct StoredAside {
-  Bytes record;
-  Bytes spec;
-
-  TERCET_FIELDS(record, spec)
-};
-
 bool is_forgotten(const GuestRecord& record, const HostId& host) {
   return std::ranges::count(record.assignment.forgotten, host) != 0;
 }
@@ -41,12 +33,6 @@ std::set<HostId> hosts_of(const GuestRecord* record) {
     if (!is_forgotten(*record, member.host)) hosts.insert(member.host);
   }
   return hosts;
-}
-
-std::vector<placement::Place> places_of(const GuestRecord& record, placement::Fleet& fleet) {
-  std::vector<placement::Place> places;
-  for (const HostId& host : hosts_of(&record)) places.push_back(fleet.place_of(host));
-  return places;
 }
 
 Member member_of(const HostRecord& host) { return {HostId{host.id}, host.address, host.machine}; }
@@ -89,19 +75,25 @@ ConfigRecord replica_config_of(const GuestRecord& record, const HostId& host, By
                        record.epoch_nonce, record.lineage,   assignment.seat_hosts(),
                        record.suspended};
   config.seal = seal_of(seal_key, host, config, spec_hash, assignment.known_tokens);
-  const bool names_format = format_rules::encrypts_at_rest(assignment.format);
-  return {std::move(config), record.spec_checksum,
-          names_format ? number_of(assignment.format) : uint8_t{0}};
+  return {std::move(config), record.spec_checksum, number_of(assignment.format)};
 }
 
 }  // namespace
 
 ClusterState::ClusterState(const Context& context, const Mirror& mirror, CommitChain& chain)
-    : context_(context), chain_(chain) {
+    : context_(context),
+      mirror_(mirror),
+      chain_(chain),
+      directory_(mirror, chain, [this](const std::string& name) {
+        const Guest* guest = find(name);
+        return DirectoryWriter::Listed{guest ? &guest->record : nullptr,
+                                       quarantined_.contains(name)};
+      }) {
   auto format = context.read<FormatRecord>(mirror.get(keys::kFormat));
-  const bool is_format_damaged = format.is_damaged();
-  format_ =
-      Format{cluster_format_from(std::move(format).if_sound().value_or(FormatRecord{}).number)};
+  // Tercet 0.3.0 would take a missing record for format 3.
+  const bool lacks_format = format.is_damaged() || !mirror.get(keys::kFormat).value;
+  format_ = Format{std::move(format).if_sound().value_or(FormatRecord{}).number};
+  directory_.set_format(format_);
   for (const Store::Item& item : mirror.under(keys::kDrains)) {
     const HostId host{item.key.substr(keys::kDrains.size())};
     draining_.insert(host);
@@ -113,8 +105,7 @@ ClusterState::ClusterState(const Context& context, const Mirror& mirror, CommitC
       names.insert(item.key.substr(prefix.size()));
   }
   for (const std::string& name : names) load(mirror, name);
-  for (const Store::Item& item : mirror.under(keys::kSetAside)) load_set_aside(item);
-  if (!is_format_damaged) return;
+  if (!lacks_format) return;
   for (const auto& [id, guest] : guests_) format_ = std::max(format_, guest.assignment().format);
   set_format(format_);
 }
@@ -159,15 +150,29 @@ void ClusterState::reserve_hosts(const QuarantinedGuest& guest, bool is_reserved
 
 void ClusterState::write_again(GuestId id) {
   const GuestRecord& record = guests_.at(id).record;
-  chain_.append({{keys::kGuests + record.spec.name, print_record(record)},
-                 {keys::kSpecs + record.spec.name, stored_spec(record.spec)}});
+  append(record.spec.name, &record, &record,
+         {{keys::kGuests + record.spec.name, print_record(record)},
+          {keys::kSpecs + record.spec.name, stored_spec(record.spec)}});
+}
+
+void ClusterState::delete_quarantined(const std::string& name) {
+  append(name, nullptr, nullptr,
+         {{keys::kGuests + name, std::nullopt}, {keys::kSpecs + name, std::nullopt}});
+  end_quarantine(name);
+}
+
+void ClusterState::append(const std::string& name, const GuestRecord* before,
+                          const GuestRecord* after, std::vector<Store::Write> writes) {
+  directory_.add_copies(name, before, after, writes);
+  chain_.append(std::move(writes));
 }
 
 void ClusterState::load_sound(GuestRecord record) {
   const std::string name = record.spec.name;
   chain_.note_guest_id(record.spec.id);
   const std::vector<HostId> dropped = drop_unsound_extras(record.assignment);
-  const Guest& guest = admit(std::move(record));
+  Guest& guest = admit(std::move(record));
+  guest.precaution = inherited_precaution(guest, context_.loop.now());
   Assignment assignment = guest.assignment();
   if (!assignment.learner) assignment.reserve.reset();
   if (dropped.empty() && assignment == guest.assignment()) return;
@@ -228,7 +233,7 @@ const Guest& ClusterState::add(GuestSpec spec, Assignment assignment,
   TERCET_CHECK(!quarantined_.contains(spec.name));
   spec.id = chain_.take_guest_id();
   spec.format = assignment.format = format_;
-  TERCET_CHECK(spec.env_key.value.empty() != format_rules::encrypts_at_rest(format_));
+  TERCET_CHECK(!spec.env_key.value.empty());
   assignment.version = 1;
   amend_new_guest_(spec, assignment);
   Guest& guest = admit({.spec = std::move(spec),
@@ -238,6 +243,7 @@ const Guest& ClusterState::add(GuestSpec spec, Assignment assignment,
                         .epoch_nonce = draw_nonce()});
   guest.ladder = {.paid_at = context_.loop.now() + guest.record.spec.slip_debt,
                   .leak_paid_at = context_.loop.now() + guest.record.spec.leak_debt.value};
+  if (const auto left = left_precautions_.extract(guest.tenant())) guest.precaution = left.mapped();
   write(nullptr, &guest.record);
   chain_.require_absent(keys::kGuests + guest.name());
   return guest;
@@ -290,7 +296,9 @@ void ClusterState::revise(GuestRecord record, Assignment assignment, ByteView to
   note_ended_upgrade(record.spec, last_ended_upgrade(guest.record.spec));
   if (record.upgrade_id != guest.record.upgrade_id ||
       record.spec.caller_token_hash != guest.record.spec.caller_token_hash) {
-    record.holder.clear();
+    // That stop will be refused, and its command can no longer end the hold.
+    Hold& hold = record.spec.archive.value.hold;
+    if (!std::exchange(record.holder, {}).empty() && !awaits_user(hold)) hold = Hold::kNone;
   }
   GuestSpec seeded = record.spec;
   if (!record.key_seed.empty()) seeded.inherited_key_seed = {record.key_seed};
@@ -314,14 +322,6 @@ void ClusterState::forget_saved_tokens(GuestId id) {
   };
   if (std::erase_if(assignment.known_tokens, is_spent) > 0)
     advance(guest, guest.record, std::move(assignment));
-}
-
-bool ClusterState::uses_module(const std::string& hash) const {
-  if (!quarantined_.empty()) return true;  // Nobody can be sure which those guests use.
-  return std::ranges::any_of(guests_naming(hash), [&](GuestId id) {
-    const Guest& guest = guests_.at(id);
-    return guest.needs_origin() || std::ranges::count(modules_of(guest.record.spec), hash) > 0;
-  });
 }
 
 const std::set<GuestId>& ClusterState::guests_naming(const std::string& hash) const {
@@ -363,6 +363,7 @@ void ClusterState::force_recovery(GuestId id, uint64_t earlier) {
 
 void ClusterState::set_format(Format format) {
   format_ = format;
+  directory_.set_format(format);
   chain_.append({{keys::kFormat, print_record(FormatRecord{number_of(format)})}});
 }
 
@@ -389,6 +390,7 @@ void ClusterState::advance(Guest& guest, GuestRecord record, Assignment assignme
   }
   if (assignment.epoch != record.assignment.epoch) {
     assignment.takeover = takeover;
+    assignment.takeover.are_seats_current = mirror_.is_unbroken_since(guest.served_at);
     if (!assignment.forced) assignment.takeover.saved = guest.saved();
     if (guest.ladder) {
       assignment.takeover.slips = guest.ladder->slips;
@@ -422,122 +424,47 @@ void ClusterState::fence(GuestId id) {
   advance(guest, guest.record, std::move(assignment));
 }
 
-GuestRecord ClusterState::unlist(GuestId id) {
+GuestRecord ClusterState::take_out(GuestId id) {
   Guest guest = std::move(guests_.extract(id).mapped());
   withdraw(guest);
   names_.erase(guest.name());
+  const RealTime now = context_.loop.now();
+  std::erase_if(left_precautions_, [&](const auto& left) { return left.second.until <= now; });
+  if (!guest.tenant().empty() && guest.precaution.until > now)
+    left_precautions_.emplace(guest.tenant(), guest.precaution);
   index_modules(guest.record.spec, false);
   return std::move(guest.record);
 }
 
 void ClusterState::remove(GuestId id) {
-  const GuestRecord record = unlist(id);
+  const GuestRecord record = take_out(id);
   write(&record, nullptr);
 }
 
-// If it is damaged, `tercet status` shows its replicas as kept, for the operator to discard.
-void ClusterState::load_set_aside(const Store::Item& item) {
-  const StoredAside stored = decode<StoredAside>(ByteView(*item.value)).value_or(StoredAside{});
-  auto record = parse_record<GuestRecord>(stored.record);
-  const auto spec = record ? spec_named(record->spec_checksum, stored.spec) : std::nullopt;
-  if (!spec) return chain_.append({{item.key, std::nullopt}});
-  record->spec = *spec;
-  set_aside_[spec->name] = std::move(*record);
-  reserve_set_aside(spec->name, true);
-}
-
-void ClusterState::set_aside(GuestId id) {
-  GuestRecord record = unlist(id);
-  const std::string name = record.spec.name;
-  TERCET_CHECK(!set_aside_.contains(name));
-  const Bytes spec = stored_spec(record.spec);
-  record.spec_checksum = checksum(spec);
-  std::vector<Store::Write> writes{
-      {keys::kSetAside + name, encode(StoredAside{print_record(record), spec})},
-      {keys::kGuests + name, std::nullopt},
-      {keys::kSpecs + name, std::nullopt}};
+void ClusterState::unlist(GuestId id) {
+  const GuestRecord record = take_out(id);
+  std::vector<Store::Write> writes{{keys::kGuests + record.spec.name, std::nullopt},
+                                   {keys::kSpecs + record.spec.name, std::nullopt}};
   for (const Member& member : record.assignment.members()) {
     const std::string key = keys::replica_config(member.host, id);
     writes.push_back({key, std::nullopt});
     writes.push_back({key + keys::kSpecSuffix, std::nullopt});
   }
-  chain_.append(std::move(writes));
-  set_aside_[name] = std::move(record);
-  reserve_set_aside(name, true);
-}
-
-void ClusterState::reserve_set_aside(const std::string& name, bool is_reserved) {
-  const auto found = set_aside_.find(name);
-  if (found == set_aside_.end() || reserved_aside_.contains(name) == is_reserved) return;
-  if (reserved_aside_.erase(name) == 0) reserved_aside_.insert(name);
-  fleet_.set_reserved(places_of(found->second, fleet_),
-                      {.disk_mib = start_of(found->second.spec).demand.disk_mib}, is_reserved);
-}
-
-void ClusterState::lend_room_set_aside(const std::string& name,
-                                       const std::function<void()>& search) {
-  if (!reserved_aside_.contains(name)) return search();
-  const std::vector<placement::Place> places = places_of(set_aside_.at(name), fleet_);
-  fleet_.set_reserved(places, {}, false);
-  search();
-  fleet_.set_reserved(places, {}, true);
-}
-
-bool ClusterState::is_set_aside(GuestId id) const {
-  return std::ranges::any_of(set_aside_,
-                             [&](const auto& each) { return each.second.spec.id == id; });
-}
-
-size_t ClusterState::count_set_aside_on(const HostId& host) const {
-  return std::ranges::count_if(
-      set_aside_, [&](const auto& each) { return hosts_of(&each.second).contains(host); });
-}
-
-void ClusterState::discard_set_aside(const std::string& name) {
-  reserve_set_aside(name, false);
-  const auto found = set_aside_.extract(name);
-  if (!found) return;
-  const GuestRecord& record = found.mapped();
-  std::vector<Store::Write> writes{{keys::kSetAside + name, std::nullopt}};
-  const PlacementRecord ended{.tombstone = Tombstone{.guest = record.spec.id, .stopped = true}};
-  for (const Member& member : record.assignment.members())
-    writes.push_back({keys::replica_config(member.host, record.spec.id), print_record(ended)});
-  chain_.append(std::move(writes));
-  for (const OnRemoval& note : note_removal_) note(record);
-}
-
-const Guest& ClusterState::bring_back(const GuestRecord& successor) {
-  const std::string& name = successor.spec.name;
-  TERCET_CHECK(successor.assignment.fresh && set_aside_.contains(name));
-  reserve_set_aside(name, false);
-  GuestRecord record = std::move(set_aside_.extract(name).mapped());
-  record.spec.archive.value.succession = succession_of(successor.spec);
-  record.spec.archive.value.generation = successor.spec.archive.value.generation;
-
-  Assignment& assignment = record.assignment;
-  ++assignment.version;
-  // An archiver may still have the successor's feed open, and would refuse an earlier epoch.
-  assignment.epoch = {std::max(assignment.epoch, successor.assignment.epoch).value + 1};
-  // Hosts may have moved, or been forgotten.
-  for (Member& seat : assignment.seats) {
-    if (!seat.is_vacated()) seat = member_on_or_nowhere(seat.host);
-    if (!hosts_.contains(seat.host) && std::ranges::count(assignment.forgotten, seat.host) == 0)
-      assignment.forgotten.push_back(seat.host);
-  }
-  for (auto* extra : {&assignment.learner, &assignment.standby, &assignment.reserve}) {
-    if (*extra && !hosts_.contains((*extra)->member.host)) extra->reset();
-    if (*extra) (*extra)->member = member_on((*extra)->member.host);
-  }
-  chain_.append({{keys::kSetAside + name, std::nullopt}});
-  revive(std::move(record));
-  return *find(name);
+  append(record.spec.name, &record, nullptr, std::move(writes));
 }
 
 bool ClusterState::take(const GuestReport& report, RealTime made_at) {
   Guest& guest = guests_.at(report.guest);
+  // Its gateway has missed the news, and its watch too.
+  if (report.version < guest.assignment().version && !chain_.stalled() &&
+      context_.loop.now() - guest.written_at > timings::kMaxEtcdLag) {
+    guest.written_at = context_.loop.now();
+    directory_.write_again(guest.record);
+  }
   const uint64_t oldest = guest.report ? guest.report->version : guest.epoch_version;
   if (report.version < oldest || report.version > guest.assignment().version) return false;
 
+  guest.precaution = precaution_after(guest, report, context_.loop.now());
   std::map<HostId, Guest::ReplicaStatus> replicas;
   for (const ReplicaReport& replica : report.replicas) {
     const auto before = guest.replicas.find(replica.host);
@@ -564,6 +491,15 @@ bool ClusterState::take(const GuestReport& report, RealTime made_at) {
   if (!guest.report || !guest.report->is_handed_over.value) guest.handed_over_at = made_at;
   guest.report = report;
   sample_rate(guest);
+  if (report.keys_went_to_disk.value && !guest.record.keys_went_to_disk) {
+    TERCET_PROBE("controller: counted the disk that a guest's keys take");
+    withdraw(guest);
+    guest.record.keys_went_to_disk = true;
+    enter(guest);
+    write(&guest.record, &guest.record);
+  }
+  if (guest.is(GuestState::kServing) || guest.is(GuestState::kHalted)) guest.served_at = made_at;
+  if (report.state == GuestState::kDeposed) guest.served_at = RealTime::min();
   if (report.state != GuestState::kRecovering && report.state != GuestState::kDeposed) {
     if (guest.record.spec.timing.is_scheduled()) {
       guest.ladder = {report.slips, made_at + report.slip_debt, made_at + report.slowed_for,
@@ -642,6 +578,7 @@ void ClusterState::rewrite(Guest& guest, GuestRecord record) {
   withdraw(guest);
   const GuestRecord before = std::exchange(guest.record, std::move(record));
   enter(guest);
+  guest.written_at = context_.loop.now();
   write(&before, &guest.record);
 }
 
@@ -687,7 +624,7 @@ void ClusterState::write(const GuestRecord* before, GuestRecord* after) {
     writes.push_back({key, print_record(PlacementRecord{.config = config})});
     if (!has_spec) writes.push_back({key + keys::kSpecSuffix, stored});
   }
-  chain_.append(std::move(writes));
+  append(spec.name, before, after, std::move(writes));
   if (!after) {
     for (const OnRemoval& note : note_removal_) note(*before);
   }

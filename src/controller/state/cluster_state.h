@@ -12,6 +12,7 @@
 #include "cluster/membership/mirror.h"
 #include "controller/policy/observation.h"
 #include "controller/state/commit_chain.h"
+#include "controller/state/directory_writer.h"
 
 namespace tercet::controller {
 
@@ -47,10 +48,9 @@ class ClusterState {
   // Reserves its name and its hosts, in place of any that it had.
   void quarantine(QuarantinedGuest guest);
   void end_quarantine(const std::string& name);
+  void delete_quarantined(const std::string& name);
   // Its record and its spec, unchanged.
   void write_again(GuestId id);
-  // A restored guest's origin counts as a module, for as long as a replica may start from it.
-  bool uses_module(const std::string& hash) const;
   // The guests whose specs name it: as a module, or as an origin or a key, needed or not.
   const std::set<GuestId>& guests_naming(const std::string& hash) const;
 
@@ -103,22 +103,8 @@ class ClusterState {
   }
   void lift_fence(GuestId id) { guests_.at(id).is_being_stopped = false; }
   void remove(GuestId id);
-  // Unlists a fenced guest, whose hosts keep their replicas until one of the next two is called.
-  // Requires: no other of its name is set aside.
-  void set_aside(GuestId id);
-  // Finishes its removal. It does nothing if no guest of that name is set aside.
-  void discard_set_aside(const std::string& name);
-  // Lists it again, still fenced, in the generation of its `successor`, which has been removed.
-  // Requires: that one was fresh, and so has done nothing that this one lacks.
-  const Guest& bring_back(const cluster::GuestRecord& successor);
-  const std::map<std::string, cluster::GuestRecord>& all_set_aside() const { return set_aside_; }
-  bool is_set_aside(GuestId id) const;
-  size_t count_set_aside_on(const HostId& host) const;
-  // Lends its pairs of hosts and its slots, but not its disk, to a search for its successor.
-  // Requires: `search` changes nothing.
-  void lend_room_set_aside(const std::string& name, const std::function<void()>& search);
-  // Its disk and its pairs of hosts are reserved, but for while they are lent to a successor.
-  void reserve_set_aside(const std::string& name, bool is_reserved);
+  // Its hosts keep their replicas, and do not serve them.
+  void unlist(GuestId id);
   // For a host on which the guest is not placed.
   void write_tombstone(const HostId& host, const Tombstone& tombstone);
   // False if the report is out of date.
@@ -152,13 +138,13 @@ class ClusterState {
   Format format() const { return format_; }
   void set_format(Format format);
 
+  DirectoryWriter& directory() { return directory_; }
   placement::Fleet& fleet() { return fleet_; }
   const placement::Fleet& fleet() const { return fleet_; }
   std::vector<GuestId> guests_on(const HostId& host) const { return fleet_.guests_on(host); }
 
  private:
-  void load_set_aside(const Store::Item& item);
-  cluster::GuestRecord unlist(GuestId id);
+  cluster::GuestRecord take_out(GuestId id);
   void load_sound(cluster::GuestRecord record);
   void reserve_hosts(const QuarantinedGuest& guest, bool is_reserved);
   Guest& admit(cluster::GuestRecord record);
@@ -170,10 +156,14 @@ class ClusterState {
   void withdraw(const Guest& guest);
   void rewrite(Guest& guest, cluster::GuestRecord record);
   void write(const cluster::GuestRecord* before, cluster::GuestRecord* after);
+  void append(const std::string& name, const cluster::GuestRecord* before,
+              const cluster::GuestRecord* after, std::vector<Store::Write> writes);
   void sample_rate(Guest& guest);
 
   const cluster::Context& context_;
+  const cluster::Mirror& mirror_;
   CommitChain& chain_;
+  DirectoryWriter directory_;
   Format format_;
   std::function<void(GuestSpec&, Assignment&)> amend_new_guest_ = [](auto&, auto&) {};
   OnNewSettings note_new_settings_ = [](auto*, auto&) {};
@@ -181,11 +171,11 @@ class ClusterState {
   std::map<GuestId, Guest> guests_;
   std::map<std::string, GuestId> names_;
   std::map<Tenant, std::set<GuestId>> by_tenant_;
+  // Of stopped guests. Each passes to the tenant's next, or a new deployment would be rid of it.
+  std::multimap<Tenant, Guest::Precaution> left_precautions_;
   std::set<GuestId> with_forgotten_seats_;
   std::set<GuestId> without_env_keys_;
   std::map<std::string, QuarantinedGuest> quarantined_;
-  std::map<std::string, cluster::GuestRecord> set_aside_;
-  std::set<std::string> reserved_aside_;
   std::map<HostId, cluster::HostRecord> hosts_;
   std::set<HostId> draining_;
   std::set<HostId> rolled_;  // Their last drain was a roll's.

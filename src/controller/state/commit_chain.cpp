@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "cluster/records/keys.h"
+#include "common/base/check.h"
 #include "common/base/hash.h"
 #include "controller/policy/timings.h"
 
@@ -33,7 +34,9 @@ CommitChain::CommitChain(const Context& context, PulseRecord pulse, Store::Revis
       sent_at_(context.loop.now()),
       confirmed_at_(sent_at_),
       led_at_(sent_at_),
-      retry_(context.loop.make_timer([this] { send(); })) {}
+      retry_(context.loop.make_timer([this] { send(); })) {
+  TERCET_CHECK(!pulse_.has_register);
+}
 
 void CommitChain::append(std::vector<Store::Write> writes) {
   steps_.push_back({std::move(writes)});
@@ -92,6 +95,13 @@ GuestId CommitChain::take_guest_id() {
     pulse_.last_guest.value += checksum(context_.loop.random_bytes(8)) >> 32;
   }
   return {++pulse_.last_guest.value};
+}
+
+// The ids just after one that this etcd never gave out may be taken too, so it leaps again.
+void CommitChain::note_guest_id(GuestId id) {
+  if (id <= pulse_.last_guest) return;
+  pulse_.last_guest = id;
+  has_taken_guest_id_ = false;
 }
 
 std::string CommitChain::why_not() const {

@@ -46,8 +46,9 @@ class CommitChain {
 
   GuestId take_guest_id();
   // Later ids will be higher.
-  void note_guest_id(GuestId id) { pulse_.last_guest = std::max(pulse_.last_guest, id); }
+  void note_guest_id(GuestId id);
   void set_calendar(WallTime now) { pulse_.calendar = now; }
+  void note_register_is_claimed() { pulse_.has_register = true; }
   // etcd is away. Decide nothing more: it would be out of date by the time it took effect.
   bool stalled() const;
   // And for so long that callers should wait no more.

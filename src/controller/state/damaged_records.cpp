@@ -1,6 +1,7 @@
 #include "controller/state/damaged_records.h"
 
 #include "cluster/records/keys.h"
+#include "cluster/records/register_records.h"
 #include "cluster/records/withdrawn_record.h"
 #include "common/base/codec.h"
 
@@ -33,7 +34,6 @@ const RecordKind* record_kind_of(const std::string& key) {
       {keys::kGateways, check_parses<GatewayRecord>, kByItsNode},
       {keys::kControllers, check_parses<ControllerRecord>, kByItsNode},
       {keys::kKept, check_parses<KeptRecord>, kByItsNode},
-      {keys::kRemembered, check_parses<KeptRecord>, kByItsNode},
       {keys::kLeader, check_parses<ControllerRecord>, kByTheLeader},
       {keys::kFormat, check_parses<FormatRecord>, kByTheLeader},
       {keys::kDeadline, check_parses<DeadlineRecord>, kByTheLeader},
@@ -41,11 +41,11 @@ const RecordKind* record_kind_of(const std::string& key) {
       {keys::kShares, check_parses<SharesRecord>, kByTheLeader},
       {keys::kHeldNames, check_parses<HeldNameRecord>, "it is deleted when the hold ends"},
       {keys::kArchivers, check_parses<ArchiverRecord>, kByItsNode},
-      {keys::kFinalBackups, check_parses<FinalBackupRecord>,
-       "that backup is restored only with a review"},
+      {keys::kRegister, check_parses<RegisterRecord>, kByTheLeader},
+      {keys::kSuccessions, check_parses<SuccessionRecord>,
+       "that guest is rebuilt only by force, and its final backup is restored only with a review"},
       {keys::kRestores, check_parses<RestoreRecord>,
        "repeat that `tercet restore`, with --replace"},
-      {keys::kModules, check_parses<ModuleRecord>, "the module is kept: deploy it again"},
       {keys::kTenants, check_parses<TenantRecord>,
        "the tenant has no token until `tercet token` gives it one"},
       {keys::kWithdrawn, check_withdrawals,
@@ -59,6 +59,11 @@ const RecordKind* record_kind_of(const std::string& key) {
 }
 
 }  // namespace
+
+bool is_sound_record(const std::string& key, ByteView value) {
+  const RecordKind* kind = record_kind_of(key);
+  return !kind || kind->check(value);
+}
 
 DamagedRecords::DamagedRecords(const Mirror& mirror) {
   for (const Store::Item& item : mirror.under(keys::kState)) on_changed(item);

@@ -11,6 +11,8 @@
 
 namespace tercet::controller {
 
+bool is_sound_record(const std::string& key, ByteView value);
+
 class DamagedRecords {
  public:
   explicit DamagedRecords(const cluster::Mirror& mirror);

@@ -7,16 +7,14 @@ namespace tercet::controller {
 
 using namespace cluster;
 
-HeldNames::HeldNames(const Context& context, const Mirror& mirror, CommitChain& chain,
-                     const ClusterState& state, LastingWriter& lasting)
-    : context_(context), chain_(chain), state_(state), lasting_(lasting) {
-  for (const Store::Item& item : mirror.under(keys::kHeldNames)) follow(item.key);
-  for (const auto& [key, known] : lasting.known()) follow(key);
+HeldNames::HeldNames(const Context& context, const ClusterState& state, Register& records)
+    : context_(context), state_(state), register_(records) {
+  for (const auto& [key, value] : records.under(keys::kHeldNames)) follow(key);
 }
 
 void HeldNames::follow(const std::string& key) {
   if (!key.starts_with(keys::kHeldNames)) return;
-  const Store::Item item = lasting_.get(key);
+  const Store::Item item = register_.get(key);
   if (!item.value) return;
   // If nobody can tell whose it was, it is held from every tenant.
   const auto record = context_.read<HeldNameRecord>(item).if_sound();
@@ -33,8 +31,8 @@ void HeldNames::enter(const std::string& name, const Tenant& tenant) {
 
 void HeldNames::hold(const std::string& name, const Tenant& tenant) {
   enter(name, tenant);
-  lasting_.begin_step();
-  lasting_.write(keys::kHeldNames + name, HeldNameRecord{tenant});
+  register_.begin_step();
+  register_.write(keys::kHeldNames + name, HeldNameRecord{tenant});
   const auto oldest = holds_.lower_bound({tenant, RealTime::min()});
   if (std::distance(oldest, holds_.lower_bound({tenant, RealTime::max()})) > kMostOfTenant) {
     release(std::string(oldest->name));
@@ -45,7 +43,8 @@ void HeldNames::release(const std::string& name) {
   const auto hold = by_name_.extract(name);
   if (!hold) return;
   holds_.erase(hold.mapped());
-  chain_.append({{keys::kHeldNames + name, std::nullopt}});
+  register_.begin_step();
+  register_.put(keys::kHeldNames + name, std::nullopt);
 }
 
 bool HeldNames::is_held_from(const std::string& name, const Tenant& tenant) const {

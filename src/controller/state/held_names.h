@@ -8,7 +8,7 @@
 #include <set>
 
 #include "controller/state/cluster_state.h"
-#include "controller/state/lasting_writer.h"
+#include "controller/state/register.h"
 
 namespace tercet::controller {
 
@@ -17,10 +17,9 @@ class HeldNames {
   // Beyond this a tenant's oldest is let go, so none can hoard names, or push another's out.
   static constexpr ptrdiff_t kMostOfTenant = 1000;
 
-  HeldNames(const cluster::Context& context, const cluster::Mirror& mirror, CommitChain& chain,
-            const ClusterState& state, LastingWriter& lasting);
+  HeldNames(const cluster::Context& context, const ClusterState& state, Register& records);
 
-  // With each change of etcd: holds are given back to an etcd that has lost them.
+  // With each record that the Register has taken.
   void follow(const std::string& key);
 
   // Call it before the guest is removed, so that etcd never has the name free.
@@ -41,9 +40,8 @@ class HeldNames {
   void enter(const std::string& name, const Tenant& tenant);
 
   const cluster::Context& context_;
-  CommitChain& chain_;
   const ClusterState& state_;
-  LastingWriter& lasting_;
+  Register& register_;
   std::set<Hold> holds_;
   std::map<std::string, std::set<Hold>::iterator> by_name_;
   RealTime next_sweep_;

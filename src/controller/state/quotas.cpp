@@ -8,16 +8,15 @@ using namespace cluster;
 using Kind = Refusal::Kind;
 using Scope = QuotaKind::Scope;
 
-Quotas::Quotas(const Context& context, const Mirror& mirror, CommitChain& chain,
-               const ClusterState& state, LastingWriter& lasting)
-    : context_(context), chain_(chain), state_(state), lasting_(lasting) {
-  for (const Store::Item& item : mirror.under(keys::kQuotas)) follow(item);
+Quotas::Quotas(const Context& context, const ClusterState& state, Register& records)
+    : context_(context), state_(state), register_(records) {
+  for (const auto& [key, value] : records.under(keys::kQuotas)) follow(key);
 }
 
-void Quotas::follow(const Store::Item& item) {
-  if (!item.key.starts_with(keys::kQuotas) || !item.value) return;
-  const Tenant tenant = item.key.substr(keys::kQuotas.size());
-  if (const auto record = context_.read<QuotaRecord>(lasting_.get(item.key)).if_sound()) {
+void Quotas::follow(const std::string& key) {
+  if (!key.starts_with(keys::kQuotas) || !register_.get(key).value) return;
+  const Tenant tenant = key.substr(keys::kQuotas.size());
+  if (const auto record = context_.read<QuotaRecord>(register_.get(key)).if_sound()) {
     if (record->max_deployments != of(tenant).max_deployments) deployments_.erase(tenant);
     quotas_[tenant] = *record;
     unknown_.erase(tenant);
@@ -36,8 +35,8 @@ Outcome<> Quotas::change(const Tenant& tenant, const Quota& changes) {
   unknown_.erase(tenant);
   quotas_[tenant].change(changes);
   if (changes.max_deployments) deployments_.erase(tenant);
-  chain_.append({});
-  lasting_.write(keys::kQuotas + tenant, QuotaRecord{quotas_[tenant]});
+  register_.begin_step();
+  register_.write(keys::kQuotas + tenant, QuotaRecord{quotas_[tenant]});
   return {};
 }
 

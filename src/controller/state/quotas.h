@@ -9,7 +9,7 @@
 
 #include "common/base/token_bucket.h"
 #include "controller/state/cluster_state.h"
-#include "controller/state/lasting_writer.h"
+#include "controller/state/register.h"
 
 namespace tercet::controller {
 
@@ -17,11 +17,10 @@ class Quotas {
  public:
   static constexpr uint32_t kMostGuests = 10'000;
 
-  Quotas(const cluster::Context& context, const cluster::Mirror& mirror, CommitChain& chain,
-         const ClusterState& state, LastingWriter& lasting);
+  Quotas(const cluster::Context& context, const ClusterState& state, Register& records);
 
-  // With each change that the mirror has taken.
-  void follow(const Store::Item& item);
+  // With each record that the Register has taken.
+  void follow(const std::string& key);
 
   Outcome<> change(const Tenant& tenant, const Quota& changes);
   Quota of(const Tenant& tenant) const;
@@ -42,9 +41,8 @@ class Quotas {
   uint64_t used_by(const Tenant& tenant, const QuotaKind& kind) const;
 
   const cluster::Context& context_;
-  CommitChain& chain_;
   const ClusterState& state_;
-  LastingWriter& lasting_;
+  Register& register_;
   std::map<Tenant, Quota> quotas_;
   std::set<Tenant> unknown_;  // Their records are damaged, so nothing of theirs may grow.
   std::map<Tenant, TokenBucket> deployments_;

@@ -45,6 +45,13 @@ struct BackupSource {
   std::set<std::string> given_secrets;  // The labels of those that are not the file's.
 };
 
+// Of a restore from the archive.
+struct RestoredFrom {
+  WallTime started;               // The last guest of the succession.
+  std::optional<WallTime> as_of;  // An archiver of format 4 does not say.
+  bool may_lack_replies = false;  // Later ones, by a verdict of "short".
+};
+
 struct Deployment {
   GuestSpec spec;  // The controller fills in `id`, `born`, the module and, if empty, `seed`.
   Bytes wasm;      // The caller has checked that it loads.
@@ -52,16 +59,14 @@ struct Deployment {
   std::optional<GatewayId> gateway;     // and likewise.
   std::shared_ptr<const Bytes> origin;  // For a restore, the backup's state. It is checked too.
   std::optional<BackupSource> file;
-  std::vector<std::string> left_out;    // By Withdrawals.
-  Format least_format = kOldestFormat;  // That the cluster must have for that state and the module.
+  std::vector<std::string> left_out;   // By Withdrawals.
+  Format least_format = kOldestLabel;  // That the cluster must have for that state and the module.
   Actor by;                  // The operator is held to no quota but a tenant's number of guests.
   std::string caller_token;  // The text of a new one. It is not stored.
   std::optional<GuestId> replaces;     // The guest of that name, which the Stopper holds.
-  bool waives_review = false;          // It counts only in a cluster whose format has no reviews.
   std::optional<Duration> doubt_left;  // Of its predecessor: see common/model/doubt_of_keys.h.
   std::optional<uint64_t> lot;         // So that it draws the seats that its rehearsal did.
-  // The replaced guest has all of this one's state, and is to be set aside if its disks have room.
-  bool may_be_undone = false;
+  std::optional<WallTime> as_of;       // The moment of a state from the archive, for the history.
   // Optional. Called before a refusal that another `origin_source` might avoid.
   std::function<void()> on_undelivered;
 };
@@ -77,13 +82,13 @@ struct ArchiveRestore {
   bool force = false;                 // One archiver will do.
   std::optional<WallTime> until;      // For a fork.
   Actor by;
+  bool accepts_loss = false;  // Of replies that the archive may lack.
 };
 
 // Of a cluster that was lost.
 struct ArchivedGuest {
   std::string name;
   GuestId succession;
-  bool was_superseded = false;  // A site between its own and this one had another of its name.
 };
 
 struct UpgradeOrder {
@@ -93,8 +98,7 @@ struct UpgradeOrder {
   Upgrade upgrade;  // The controller fills in its number and, with `wasm`, its module.
   Bytes wasm;       // Empty to keep the module. The caller has checked that it loads.
   Actor by;
-  std::string caller_token;             // The text of a new one. It is not stored.
-  Format least_format = kOldestFormat;  // That the cluster must have for the module.
+  Format least_format = kOldestLabel;  // That the cluster must have for the module.
 };
 
 // To the token of a tenant, or of a guest's callers. At most two work at a time.
@@ -168,6 +172,8 @@ struct ArchiverStatus {
   uint64_t bytes = 0;
   bool is_refilling = false;
   bool awaits_first_refill = false;
+  bool counts = false;
+  std::vector<std::string> unheard;
 };
 
 struct ControllerStatus {
@@ -190,11 +196,6 @@ struct AdminPort {
   std::string url;
 };
 
-struct RestoredFrom {
-  WallTime started;               // The last guest of the succession.
-  std::optional<WallTime> as_of;  // An archiver of format 4 does not say.
-};
-
 struct GuestStatus {
   GuestSpec spec;  // Its seed is secret: show it to nobody.
   Assignment assignment;
@@ -213,6 +214,7 @@ struct GuestStatus {
   uint16_t snapshot_mib = 0;
   GuestCounters counters;  // `slips` and `rebuilds` count from the deployment, not the epoch.
   Duration deadline{};
+  Duration deadline_needed{};
   unsigned rung = 0;
   unsigned slowdown = 0;
   // By the timetable that its last slowdown set, and not by the latest report, which one host can
@@ -224,8 +226,11 @@ struct GuestStatus {
   GuestYields yields;
   Format format = kOldestFormat;  // Of its log.
   uint8_t key_fill_percent = 0;
+  bool keys_went_to_disk = false;
   uint64_t crashes = 0;
   DataFill data_fill;
+  GuestWait wait = GuestWait::kNothing;
+  DroppedWork dropped;
   std::vector<std::string> left_out;          // Only in the answer to a restore.
   std::optional<RestoredFrom> restored_from;  // Likewise, if that is from the archive.
   bool is_quarantined = false;                // Then only `spec` and `reason` say anything.

@@ -61,7 +61,8 @@ uint32_t SlipShares::quota_of(const Tenant& tenant) const {
 }
 
 Outcome<SlipShares::Inheritance> SlipShares::inheritance_of(const GuestSpec& spec,
-                                                            const Guest* replaced) const {
+                                                            const Guest* replaced,
+                                                            const Actor& by) const {
   if (spec.tenant.empty()) return Inheritance{spec.slip_debt};
   const uint32_t quota = quota_of(spec.tenant);
   const auto guests = static_cast<int64_t>(state_.guests_of(spec.tenant)) - (replaced ? 1 : 0);
@@ -76,7 +77,7 @@ Outcome<SlipShares::Inheritance> SlipShares::inheritance_of(const GuestSpec& spe
 
   const Timing& timing = spec.timing;
   const Duration most = most_to_be_born_with(timing);
-  if (!timing.is_scheduled() || debt <= most) {
+  if (!timing.is_scheduled() || debt <= most || (replaced && by.tenant.empty())) {
     return Inheritance{debt, account.draws.has_one(now) ? std::vector<HostId>() : share.hosts,
                        std::max(0ns, share.leak_paid_at - now)};
   }

@@ -36,8 +36,10 @@ class SlipShares {
 
   // What a new guest would get from the free share that owes least. Refuses if the quota is used
   // up, or if deployments have spent the share. `replaced` is a guest of the same tenant that is
-  // to be given back first.
-  Outcome<Inheritance> inheritance_of(const GuestSpec& spec, const Guest* replaced) const;
+  // to be given back first. The operator may replace one whatever it owes, and the debt is handed
+  // on: a guest that no gateway can recover counts as owing everything, however long it waits.
+  Outcome<Inheritance> inheritance_of(const GuestSpec& spec, const Guest* replaced,
+                                      const Actor& by) const;
   // Call take() after the guest has been added, and give_back() before it is removed. Then if etcd
   // gets only the first of the two changes, a debt is counted twice, and not lost.
   void take(const Guest& guest);

@@ -48,8 +48,8 @@ std::string present_token(const WithdrawnRecord& record, GuestId guest) {
 }  // namespace
 
 Withdrawals::Withdrawals(const cluster::Context& context, const cluster::Mirror& mirror,
-                         ClusterState& state, LastingWriter& lasting)
-    : context_(context), state_(state), lasting_(lasting) {
+                         ClusterState& state, Register& records)
+    : context_(context), state_(state), register_(records) {
   for (const auto& [id, guest] : state.guests()) {
     catch_up(mirror, guest.record.spec);
     unchecked_.insert(guest.name());
@@ -60,7 +60,7 @@ Withdrawals::Withdrawals(const cluster::Context& context, const cluster::Mirror&
 
 // A damaged record counts as an empty one.
 WithdrawnRecord Withdrawals::read(const Tenant& tenant, const std::string& name) const {
-  const Bytes value = lasting_.get(withdrawn_key(tenant, name)).value.value_or("");
+  const Bytes value = register_.get(withdrawn_key(tenant, name)).value.value_or("");
   return decode<WithdrawnRecord>(ByteView(value)).value_or(WithdrawnRecord{});
 }
 
@@ -85,12 +85,12 @@ Withdrawals::Prints Withdrawals::prints_of(const GuestSpec& spec) const {
 // In the midst of a roll, a leader of an earlier release may have changed the token.
 void Withdrawals::catch_up(const cluster::Mirror& mirror, const GuestSpec& spec) {
   const Store::Item stored = mirror.get(withdrawn_key(spec.tenant, spec.name));
-  if (!stored.value || stored.value != lasting_.get(stored.key).value) return;
+  if (!stored.value || stored.value != register_.get(stored.key).value) return;
   const WithdrawnRecord::LastToken last = read(spec.tenant, spec.name).token;
   if (last.version == 0 || last.is_certain || last.hash == spec.caller_token_hash ||
       mirror.get(cluster::keys::kSpecs + spec.name).modified <= stored.modified)
     return;
-  lasting_.begin_step();
+  register_.begin_step();
   write(spec, {print_of_token(last.hash)}, {print_of_token(spec.caller_token_hash)});
 }
 
@@ -163,7 +163,8 @@ void Withdrawals::note_change(const GuestSpec& before, const GuestSpec& spec) {
 // What the record says already keeps its version, so that a later word on it still counts.
 void Withdrawals::write(const GuestSpec& spec, const Prints& lost, const Prints& gained) {
   const WithdrawnRecord record = read(spec.tenant, spec.name);
-  const uint64_t version = lasting_.number_after(static_cast<int64_t>(record.newest_version()));
+  const uint64_t version = std::max<uint64_t>(record.newest_version() + 1,
+                                              context_.loop.wall_time().time_since_epoch() / 1ms);
   WithdrawnRecord news;
   for (const bool is_withdrawn : {true, false}) {
     for (const SettingPrint& print : is_withdrawn ? lost : gained) {
@@ -173,19 +174,40 @@ void Withdrawals::write(const GuestSpec& spec, const Prints& lost, const Prints&
   }
   const std::string& hash = spec.caller_token_hash;
   if (gained.contains(print_of_token(hash)) && (hash != record.token.hash || hash.empty()))
-    news.token = {version, hash, spec.id, state_.format() >= Format::kFifth};
+    news.token = {version, hash, spec.id, /*is_certain=*/true};
   add(spec, news);
 }
 
 void Withdrawals::add(const GuestSpec& spec, const WithdrawnRecord& news) {
-  WithdrawnRecord sorted;
-  sorted.merge(news);
-  lasting_.offer(withdrawn_key(spec.tenant, spec.name), encode(sorted));
+  const std::string key = withdrawn_key(spec.tenant, spec.name);
+  WithdrawnRecord record = read(spec.tenant, spec.name);
+  record.merge(news);
+  if (const Bytes value = encode(record); value != register_.get(key).value)
+    register_.put(key, value);
+  prune(spec);
+}
+
+// A few at a time, since they join the transaction of that guest's change.
+void Withdrawals::prune(const GuestSpec& spec) {
+  constexpr size_t kMostAtOnce = 8;
   const std::string prefix = withdrawn_key(spec.tenant, "");
-  lasting_.prune(prefix, kMostBytesOfFormerNames, [&](const std::string& other) {
-    const std::string name = other.substr(prefix.size());
-    return name != spec.name && !state_.find(name) && !state_.quarantined().contains(name);
-  });
+  std::vector<std::string> former;
+  size_t bytes = 0;
+  for (const auto& [key, value] : register_.under(prefix)) {
+    const std::string name = key.substr(prefix.size());
+    if (name == spec.name || state_.find(name) || state_.quarantined().contains(name)) continue;
+    former.push_back(name);
+    bytes += value.size();
+  }
+  if (bytes <= kMostBytesOfFormerNames) return;
+  std::set<std::pair<uint64_t, std::string>> by_age;
+  for (const std::string& name : former)
+    by_age.emplace(read(spec.tenant, name).newest_version(), name);
+  for (size_t count = 0; count < kMostAtOnce && bytes > kMostBytesOfFormerNames; ++count) {
+    const std::string key = prefix + by_age.extract(by_age.begin()).value().second;
+    bytes -= register_.get(key).value->size();
+    register_.put(key, std::nullopt);
+  }
 }
 
 // Overruling what has gone back.
@@ -264,9 +286,8 @@ Outcome<> Withdrawals::apply(const Tenant& tenant, const std::string& name,
   return {};
 }
 
-void Withdrawals::follow(const Store::Item& item) {
-  if (item.key.starts_with(cluster::keys::kWithdrawn))
-    unchecked_.insert(item.key.substr(item.key.rfind('/') + 1));
+void Withdrawals::follow(const std::string& key) {
+  if (key.starts_with(cluster::keys::kWithdrawn)) unchecked_.insert(key.substr(key.rfind('/') + 1));
 }
 
 void Withdrawals::tick() {

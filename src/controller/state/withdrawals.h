@@ -3,8 +3,8 @@
 //
 // A backup, an earlier moment of the archive and an old etcd all hold the settings of their time.
 // And going back is what follows a break-in, just after the stolen token has been replaced. So each
-// change leaves a fingerprint of what it withdrew, under the guest's tenant and name, in a record
-// that outlasts the guest and etcd. Only the tenant's own word puts such a setting in force again.
+// change leaves a fingerprint of what it withdrew, under the guest's tenant and name, in the
+// register. Only the tenant's own word puts such a setting in force again.
 #pragma once
 
 #include <map>
@@ -13,22 +13,22 @@
 
 #include "cluster/records/withdrawn_record.h"
 #include "controller/state/cluster_state.h"
-#include "controller/state/lasting_writer.h"
+#include "controller/state/register.h"
 
 namespace tercet::controller {
 
 class Withdrawals {
  public:
   Withdrawals(const cluster::Context& context, const cluster::Mirror& mirror, ClusterState& state,
-              LastingWriter& lasting);
+              Register& records);
 
   // Call it for every start. A restored guest gets the present token in place of a withdrawn one,
   // and loses whatever else was withdrawn. A file with a withdrawn secret is refused.
   Outcome<> bring_up_to_date(Deployment& deployment);
   // What the last restore of that guest has lost, for its caller.
   std::vector<std::string> take_left_out(const GuestSpec& spec);
-  // With each change that the mirror has taken.
-  void follow(const Store::Item& item);
+  // With each record that the Register has taken.
+  void follow(const std::string& key);
   // Gives the present token back to guests that an old etcd lists with a withdrawn one.
   void tick();
 
@@ -44,13 +44,14 @@ class Withdrawals {
   void note_encrypted_changes();
   void write(const GuestSpec& spec, const Prints& lost, const Prints& gained);
   void add(const GuestSpec& spec, const cluster::WithdrawnRecord& news);
+  void prune(const GuestSpec& spec);
   Outcome<> apply(const Tenant& tenant, const std::string& name, Deployment& deployment) const;
   Prints prints_of(const GuestSpec& spec) const;
   cluster::SettingPrint print_of(const GuestSecret& secret) const;
 
   const cluster::Context& context_;
   ClusterState& state_;
-  LastingWriter& lasting_;
+  Register& register_;
   std::set<std::string> unchecked_;  // Names.
   std::map<std::string, std::vector<std::string>> left_out_;
   // Changes of secrets that this leader could not read, for want of the guest's key.

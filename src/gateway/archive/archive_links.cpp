@@ -8,10 +8,10 @@ namespace {
 // Silence is counted in periods, so that a gateway that was paused blames nobody.
 constexpr unsigned kPingArchiverAfter = 4;
 constexpr unsigned kCloseArchiverAfter = 16;
-constexpr size_t kWorthAnArchiveFrame = 512 << 10;  // Unpacked.
 constexpr size_t kFullArchiveFrame = 4 << 20;
 constexpr size_t kMaxArchiveBacklog = 32 << 20;
 constexpr size_t kBatchParts = 16;
+constexpr size_t kFullBatchPart = 1 << 20;  // For each archiver.
 constexpr Duration kBetweenBatchParts = 13ms;
 
 }  // namespace
@@ -49,14 +49,6 @@ void ArchiveLinks::send(const ArchiverAddress& to, const GuestSpec& guest, Epoch
   request_flush();
 }
 
-void ArchiveLinks::gather(const ArchiverAddress& to, const GuestSpec& guest, Epoch epoch,
-                          const archive::SavedEntries& entries) {
-  Channel& channel = channel_to(to);
-  channel.gathered_weight += entries.weight;
-  if (channel.gathered_weight >= kWorthAnArchiveFrame) return send(to, guest, epoch, entries);
-  encode_to(channel.frame, succession_of(guest), guest.id, epoch, archive::FromGateway(entries));
-}
-
 void ArchiveLinks::request_flush() {
   if (!std::exchange(is_flush_requested_, true)) loop_.defer(lifetime_.guard([this] { flush(); }));
 }
@@ -66,10 +58,25 @@ bool ArchiveLinks::is_congested(const ArchiverAddress& archiver) const {
   return found != channels_.end() && found->second.link->backlog() > kMaxArchiveBacklog;
 }
 
+bool ArchiveLinks::counts(const ArchiverAddress& archiver) const {
+  const auto found = channels_.find(archiver);
+  return found != channels_.end() && found->second.view.counts();
+}
+
+std::optional<size_t> ArchiveLinks::find_majority(
+    std::span<const ArchiverAddress* const> archivers) const {
+  std::vector<const archive::SetView*> views;
+  for (const ArchiverAddress* archiver : archivers) {
+    const auto found = channels_.find(*archiver);
+    if (found != channels_.end()) views.push_back(&found->second.view);
+  }
+  const std::vector<size_t> most = archive::find_majority(views);
+  return most.empty() ? std::nullopt : std::optional<size_t>(views[most.front()]->size);
+}
+
 void ArchiveLinks::flush() {
   is_flush_requested_ = false;
   for (auto& [archiver, channel] : channels_) {
-    channel.gathered_weight = 0;
     if (!channel.frame.empty()) channel.link->send(std::exchange(channel.frame, {}));
   }
 }
@@ -80,6 +87,12 @@ void ArchiveLinks::on_frame(const ArchiverAddress& from, const SharedBytes& fram
     const auto [succession, guest, epoch, message] =
         decoder.take<archive::ForGuest<archive::ToGateway>>();
     if (!decoder.ok()) return close(from);
+    if (const auto* view = std::get_if<archive::SetView>(&message)) {
+      if (view->counts() && view->starts.front().archiver != from.id) return close(from);
+      channels_.at(from).view = *view;
+      for (const auto& [id, each] : subscribers_) each->on_view_changed();
+      continue;
+    }
     const auto subscriber = subscribers_.find(guest);
     if (subscriber != subscribers_.end()) subscriber->second->on_message(from, epoch, message);
   }
@@ -101,13 +114,13 @@ void ArchiveLinks::on_frames_sent() {
 
 void ArchiveLinks::on_period() {
   if (next_in_batch_) return send_part_of_batch();
-  if (subscribers_.empty()) {
-    channels_.clear();
-    return timer_.reset();
-  }
+  // A link may still have the last entries of a guest that has gone. So one that nobody needs is
+  // no longer pinged, and closes by its silence.
+  if (subscribers_.empty() && channels_.empty()) return timer_.reset();
   std::vector<ArchiverAddress> silent;
   for (auto& [archiver, channel] : channels_) {
-    if (++channel.silent_periods == kPingArchiverAfter) channel.link->send({});
+    if (++channel.silent_periods == kPingArchiverAfter && !subscribers_.empty())
+      channel.link->send({});
     if (channel.silent_periods > kCloseArchiverAfter) silent.push_back(archiver);
   }
   for (const ArchiverAddress& archiver : silent) close(archiver);
@@ -116,11 +129,12 @@ void ArchiveLinks::on_period() {
   send_part_of_batch();
 }
 
-// Packing the logs of hundreds of guests at once would hold up a tick.
+// Sending the logs of hundreds of guests at once would hold up a tick.
 void ArchiveLinks::send_part_of_batch() {
+  const auto is_full = [](const auto& each) { return each.second.frame.size() >= kFullBatchPart; };
   auto next = subscribers_.lower_bound(next_in_batch_.value_or(GuestId{}));
   for (size_t left = std::max(kBatchParts, subscribers_.size() / kBatchParts);
-       left > 0 && next != subscribers_.end(); --left)
+       left > 0 && next != subscribers_.end() && std::ranges::none_of(channels_, is_full); --left)
     next++->second->on_batch_due();
   next_in_batch_ = next == subscribers_.end() ? std::nullopt : std::optional(next->first);
   set_timer(next_in_batch_ ? loop_.now() + kBetweenBatchParts : next_period_);

@@ -22,6 +22,8 @@ class ArchiveLinks {
     virtual void on_message(const ArchiverAddress& from, Epoch epoch,
                             const archive::ToGateway& message) = 0;
     virtual void on_link_lost(const ArchiverAddress& archiver) = 0;
+    // Answers that did not count together may do so now.
+    virtual void on_view_changed() = 0;
     virtual void on_batch_due() = 0;
 
    protected:
@@ -36,27 +38,27 @@ class ArchiveLinks {
   // It leaves at the end of this turn of the loop.
   void send(const ArchiverAddress& to, const GuestSpec& guest, Epoch epoch,
             const archive::FromGateway& message);
-  // For entries that nothing waits for. Each frame costs the archiver a sync, so they leave only
-  // with the next message, with the period's batch, or once enough of them have gathered.
-  void gather(const ArchiverAddress& to, const GuestSpec& guest, Epoch epoch,
-              const archive::SavedEntries& entries);
-  // All that has gathered leaves at the end of this turn of the loop.
-  void request_flush();
   // As ArchiveFeed's. A part of the period's batch that is due within a tick is packed now.
   void on_frames_sent();
   bool is_congested(const ArchiverAddress& archiver) const;
+  // It has said so on its present link.
+  bool counts(const ArchiverAddress& archiver) const;
+  // The size of their set, if what these archivers have said on their present links is the word
+  // of most of it.
+  std::optional<size_t> find_majority(std::span<const ArchiverAddress* const> archivers) const;
 
  private:
   struct Channel {
     std::unique_ptr<Link> link;
+    archive::SetView view;
     Bytes frame;
-    size_t gathered_weight = 0;  // Of the entries in `frame`.
     unsigned silent_periods = 0;
   };
 
   Channel& channel_to(const ArchiverAddress& archiver);
   void on_frame(const ArchiverAddress& from, const SharedBytes& frame);
   void close(ArchiverAddress archiver);
+  void request_flush();
   void flush();
   void set_timer(RealTime when);
   void on_period();

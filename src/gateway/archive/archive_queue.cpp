@@ -19,7 +19,7 @@ void ArchiveQueue::add(VirtualTime due, Output output) {
 }
 
 VirtualTime ArchiveQueue::filter_acknowledgements(VirtualTime due, VirtualTime anchor) {
-  if (!feed_ || !feed_->holds_replies()) return anchor;
+  if (!feed_ || !feed_->holds_acknowledgements()) return anchor;
   if (const Index last = pending_.last_to_acknowledge_before(anchor);
       last > acknowledgements_queued_) {
     acknowledgements_queued_ = last;

@@ -37,8 +37,7 @@ struct UnsentEpoch {
 struct CallNews {
   bool is_under_way = false;
   std::optional<Response> result;
-  // To the end of this epoch, the result accounts for every sending. With no result, as only a
-  // gateway of format 3 says it: to the end of this epoch, nobody sent the call at all.
+  // To the end of this epoch, the result accounts for every sending.
   Epoch alone_through;
   std::vector<UnsentEpoch> unsent_in;  // It travels beside the rest: see FullInquiryAnswer.
 

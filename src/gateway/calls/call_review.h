@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "common/base/codec.h"
 #include "common/spec/archive_settings.h"
 
 #include "common/exchange/exchange.h"
@@ -13,7 +14,11 @@ namespace tercet::gateway {
 
 class CallReview {
  public:
-  void hold(const Output& call) { held_.emplace(call.id, call); }
+  // A feed's batch repeats nothing that the original did, so it only waits for the hold's end.
+  void hold(const Output& call) {
+    const bool is_of_feed = decode<Call>(call.payload.view()).value_or(Call{}).is_of_feed;
+    (is_of_feed ? unlisted_ : held_).emplace(call.id, call);
+  }
 
   std::optional<Output> take(uint64_t number) {
     auto node = held_.extract(number);
@@ -22,7 +27,11 @@ class CallReview {
 
   // By number. A guest can have only so many open.
   const std::map<uint64_t, Output>& held() const { return held_; }
-  std::map<uint64_t, Output> take_all() { return std::exchange(held_, {}); }
+  size_t count_with_unlisted() const { return held_.size() + unlisted_.size(); }
+  std::map<uint64_t, Output> take_all() {
+    held_.merge(std::exchange(unlisted_, {}));
+    return std::exchange(held_, {});
+  }
 
   // The guest that goes on from a stop's backup may give such a request another reply.
   void hold_reply(const Output& reply) { replies_.push_back(reply); }
@@ -30,6 +39,7 @@ class CallReview {
 
  private:
   std::map<uint64_t, Output> held_;
+  std::map<uint64_t, Output> unlisted_;
   std::vector<Output> replies_;  // Only to requests that were open when the hold began.
 };
 

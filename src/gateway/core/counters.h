@@ -13,6 +13,8 @@ struct GatewayCounters {
   uint64_t bytes_received = 0;
   uint64_t shed = 0;         // Requests that the gateway had no time for.
   uint64_t late_inputs = 0;  // Read too late for the tick before which they had arrived.
+  uint64_t bystanders = 0;   // That it is in touch with now.
+  uint64_t late_roll_calls = 0;
 };
 
 }  // namespace tercet::gateway

@@ -15,7 +15,7 @@ class DirectEgress final : public Egress {
 
   void take(Output output) override {
     if (unarchived_.holds(output)) return unarchived_.add(next_turn(), std::move(output));
-    handler_.release(output, loop_.now());
+    handler_.release(output, loop_.now(), 0ns);
   }
   void on_tick(RealTime now) override {
     const VirtualTime anchor = round_down(clock_.virtual_time(now), tick_);
@@ -23,7 +23,7 @@ class DirectEgress final : public Egress {
   }
   std::optional<RealTime> poll() override {
     for (const Output& output : unarchived_.take_before(unarchived_.watermarks().settled))
-      handler_.release(output, loop_.now());
+      handler_.release(output, loop_.now(), 0ns);
     const auto anchor = pending_.first_to_acknowledge_after(0);
     return anchor ? std::optional(clock_.real_time(*anchor + tick_)) : std::nullopt;
   }
@@ -47,9 +47,11 @@ class DirectEgress final : public Egress {
 
 std::unique_ptr<Egress> Egress::choose(const GuestSpec& spec, Loop& loop,
                                        protocol::Sequencer& sequencer,
-                                       const PendingRequests& pending, Handler handler) {
+                                       const PendingRequests& pending, Bystanders& bystanders,
+                                       Handler handler) {
   if (sequencer.schedule()) {
-    return std::make_unique<ScheduledEgress>(spec, loop, sequencer, pending, std::move(handler));
+    return std::make_unique<ScheduledEgress>(spec, loop, sequencer, pending, bystanders,
+                                             std::move(handler));
   }
   return std::make_unique<DirectEgress>(spec.timing.tick, loop, sequencer.clock(), pending,
                                         std::move(handler));

@@ -2,8 +2,8 @@
 //
 // A gateway that dozes reads several frames at once, and the kernel dates only the newest. Were the
 // older ones given that date, a copy would seem the later the longer the gateway had dozed, and the
-// measured deadline would depend on the deadline. So such a frame is taken to have travelled for as
-// long as the last one that the kernel did date.
+// deadline that seems needed would depend on the deadline. So such a frame is taken to have
+// travelled for as long as the last one that the kernel did date.
 //
 // Whatever a host claims, a frame is never dated before a look that did not find it. So a copy that
 // had not come when the gateway looked for it is seen to be late.

@@ -31,6 +31,7 @@ struct CallHandler {
   std::shared_ptr<CallRecord> record;  // Of its epoch. Optional, unless it is inherited.
   // Of its timeout. The call itself stays as the guest made it: gateways know it by its checksum.
   Duration time_used{};
+  bool may_be_forgotten = false;  // It is inherited, and so old that its partner may lack its key.
 };
 
 struct GatewayOptions {

@@ -4,6 +4,7 @@
 
 #include "common/base/codec.h"
 #include "common/exchange/cut_response.h"
+#include "common/exchange/unsent_call.h"
 
 namespace tercet::gateway {
 namespace {
@@ -41,8 +42,8 @@ CallHandler OutboundCalls::handler_for(uint64_t number, std::optional<VirtualTim
     Response response = whole.body.size() <= limit
                             ? whole
                             : cut_response(whole.status, "bad response: The body is too long");
-    // Nobody reads it, and pieces do not say whose result they are.
-    if (is_webhook && response.body.size() > kMaxBody / 2) response.body = {};
+    // Nobody reads so much of it, and pieces do not say whose result they are.
+    if (is_webhook) response.body = response.body.substr(0, kMaxBody / 2);
     const SharedBytes input(encode(Input(CallResult{number, response, is_webhook})));
     if (!alive.expired())
       add_result({number, input}, response.status == 0 ? record->room().room_of(number) : 0);
@@ -60,10 +61,12 @@ CallHandler OutboundCalls::handler_for(uint64_t number, std::optional<VirtualTim
 }
 
 void OutboundCalls::place(uint64_t number, ByteView encoded_call,
-                          std::optional<VirtualTime> inherited) {
+                          std::optional<VirtualTime> inherited, Duration age) {
   record_->room().allow(spec_.bandwidth_mib);
   const auto call = decode<Call>(encoded_call);
+  if (call && call->is_of_feed) feed_call_ = number;
   CallHandler handler = handler_for(number, inherited, call.value_or(Call{}));
+  handler.may_be_forgotten = inherited && age > kOldestReplayedCall + kLatestResending;
   if (!call) return handler.on_end({.body = "the call is malformed"});
   if (!options_.place_call) return handler.on_end({.body = "this gateway makes no outbound calls"});
   if (!inherited && (!backlog_.empty() || must_wait()))
@@ -92,7 +95,7 @@ void OutboundCalls::place_backlog(RealTime now, bool takes_results) {
     const Call call = decode<Call>(next.encoded_call).value();
     if (call.timeout <= backlog_clock_ - next.since) {
       handler_for(next.number, std::nullopt, call)
-          .on_end({.body = "the gateway had no room for the call in time"});
+          .on_end(unsent_call("the gateway had no room for the call in time"));
       continue;
     }
     if (must_wait()) return;
@@ -135,6 +138,7 @@ OutboundCalls::Results OutboundCalls::take_results(RealTime tick) {
     allowance_.take(result.mapped().input.size(), spec_.bandwidth_mib, tick);
     taken.inputs += result.mapped().input.view();
     unsaved_.push_back({result.mapped().call});
+    if (result.mapped().call == feed_call_) feed_call_ = 0;
     ++taken.count;
     record_->room().release(result.mapped().call);
   }

@@ -44,13 +44,15 @@ class OutboundCalls {
   void note_voted(uint64_t number) { settled_.insert(number), ++voted_; }
   // When a voted call is due to leave. If an earlier epoch may have sent it, `inherited` is when
   // the guest made it.
-  void place(uint64_t number, ByteView encoded_call, std::optional<VirtualTime> inherited = {});
+  void place(uint64_t number, ByteView encoded_call, std::optional<VirtualTime> inherited = {},
+             Duration age = {});
   // A placed call takes ten times the memory of a small one's bytes. So behind a long queue, calls
   // are kept as bytes until this finds room for them. Call it at each tick.
   void place_backlog(RealTime now, bool takes_results = true);
   // Whether any has been voted whose result is not sealed.
   bool has_open() const { return voted_ > sealed_; }
-  size_t count_open() const { return voted_ - sealed_; }
+  // No stop waits for a feed's batch, so one that has been placed does not count.
+  size_t count_open() const { return voted_ - sealed_ - (feed_call_ != 0 ? 1 : 0); }
 
   // In place of that: the guest is given this response, and nothing is sent.
   void answer(uint64_t number, const Response& response);
@@ -115,6 +117,7 @@ class OutboundCalls {
   RealTime last_tick_;
   uint64_t voted_ = 0;
   uint64_t sealed_ = 0;
+  uint64_t feed_call_ = 0;  // From its placing until its result is sealed.
   ByteAllowance<RealTime> allowance_;
   ByteAllowance<RealTime> large_allowance_;
   const std::shared_ptr<CallRecord> record_;

@@ -9,12 +9,14 @@
 #include "common/base/codec.h"
 #include "common/exchange/exchange.h"
 #include "common/exchange/key_stamp.h"
-#include "common/model/data_fill.h"
+#include "common/model/restored_memory.h"
 
 namespace tercet::gateway {
 
 class ReportedFill {
  public:
+  explicit ReportedFill(const GuestSpec& spec) : fill_(first_fill(spec)) {}
+
   bool awaits(uint64_t id) const { return id > voted_; }
   void on_voted(uint64_t id) { voted_ = id; }
   void on_released(const Output& output) {

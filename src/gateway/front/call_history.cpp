@@ -8,11 +8,7 @@ namespace tercet::front {
 
 void CallHistory::add(const gateway::CallNews& news) {
   is_under_way_ |= news.is_under_way;
-  if (news.result) {
-    results_[news.alone_through] = encode(*news.result);
-  } else if (news.alone_through != Epoch{}) {
-    unsent_through_ = std::max(unsent_through_.value_or(Epoch{}), news.alone_through);
-  }
+  if (news.result) results_[news.alone_through] = encode(*news.result);
   for (const auto& [epoch, has_ended, inherited_until] : news.unsent_in) {
     if (epoch >= epoch_) continue;
     if (has_ended) unsent_in_[epoch] = inherited_until;
@@ -36,9 +32,7 @@ std::optional<Response> CallHistory::result() const {
 
 bool CallHistory::was_never_sent() const {
   if (is_under_way_ || !results_.empty()) return false;
-  const Epoch last = last_unaccounted();
-  return unsent_through_ >= last ||
-         std::any_of(unsent_in_.upper_bound(last), unsent_in_.end(),
+  return std::any_of(unsent_in_.upper_bound(last_unaccounted()), unsent_in_.end(),
                      [this](const auto& each) { return each.second < made_; });
 }
 

@@ -31,7 +31,6 @@ class CallHistory {
   bool may_yet_be_sent_ = false;
   std::map<Epoch, Bytes> results_;          // Encoded, by CallNews::alone_through.
   std::map<Epoch, VirtualTime> unsent_in_;  // With UnsentEpoch::inherited_until.
-  std::optional<Epoch> unsent_through_;
 };
 
 }  // namespace tercet::front

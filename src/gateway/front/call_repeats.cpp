@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 #include <ctime>
+#include "common/exchange/call_key.h"
 
 #include "platform/http/headers.h"
 #include "platform/http/idempotent_origin.h"
@@ -51,8 +52,12 @@ bool has_own_key(const Request& call) {
   return http::find_header(call.headers, IdempotentOrigin::kUsualHeader).has_value();
 }
 
+bool is_idempotent(ByteView method) {
+  return is_safe_method(method) || method == "PUT" || method == "DELETE";
+}
+
 bool may_send_again(const GuestSpec& spec, const Request& call, VirtualTime made) {
-  if (is_safe_method(call.method) || call.method == "PUT" || call.method == "DELETE") return true;
+  if (is_idempotent(call.method)) return true;
   return made >= spec.idempotent_since.value &&
          (has_own_key(call) || declared_key_header(spec, call));
 }
@@ -60,8 +65,7 @@ bool may_send_again(const GuestSpec& spec, const Request& call, VirtualTime made
 void add_call_keys(const GuestSpec& spec, const Call& call, Bytes& headers) {
   const auto own = http::find_header(call.request.headers, IdempotentOrigin::kUsualHeader);
   if (!http::find_header(headers, IdempotentOrigin::kUsualHeader)) {
-    http::append_header(headers, IdempotentOrigin::kUsualHeader,
-                        fmt::format("\"tercet-{:016x}{:016x}\"", call.key.high, call.key.low));
+    http::append_header(headers, IdempotentOrigin::kUsualHeader, quoted_call_key(call.key));
   }
   const std::optional<ByteView> declared = declared_key_header(spec, call.request);
   if (declared && !http::find_header(headers, *declared))

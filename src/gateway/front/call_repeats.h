@@ -9,6 +9,8 @@ namespace tercet::front {
 // Whether the guest has set Idempotency-Key itself.
 bool has_own_key(const Request& call);
 
+bool is_idempotent(ByteView method);
+
 // Whether a second sending can do no harm: the method is idempotent, the guest gave the call its
 // own Idempotency-Key, or the tenant has declared that the origin honours keys. `call` is as the
 // guest made it, at `made`. No key counts if the declarations have changed since then.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/format_rules.h"
+#include "common/exchange/retry_rules.h"
 #include "common/exchange/siblings.h"
 #include "platform/http/headers.h"
 #include "platform/os/origin_pattern.h"
@@ -46,6 +47,7 @@ Result<CallTarget> target_of(const GuestSpec& spec, const Request& call) {
   };
   target.path.client_certificate = secret(GuestSecret::Kind::kClientCertificate);
   target.path.authorities = secret(GuestSecret::Kind::kCallAuthority);
+  target.path.is_http2 = has_true_header(call.headers, kHttp2Header);
   target.url += url.target;
   if (format_rules::has_partner_settings(spec.format)) target.sibling = sibling;
   return target;

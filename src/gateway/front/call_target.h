@@ -9,6 +9,9 @@
 
 namespace tercet::front {
 
+// With "true", the call is made over HTTP/2. The server does not see it.
+constexpr ByteView kHttp2Header = "tercet-http2";
+
 struct CallTarget {
   // With one spelling of its origin. Each would get connections of its own.
   std::string url;

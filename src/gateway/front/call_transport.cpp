@@ -4,6 +4,7 @@
 
 #include "common/base/codec.h"
 #include "common/exchange/large_body.h"
+#include "platform/http/http2_pool.h"
 #include "platform/loop/poller.h"
 #include "platform/partners/public_address.h"
 #include "platform/partners/tls_bundle.h"
@@ -97,6 +98,7 @@ class HttpTransport final : public CallTransport {
             .idle = kIdle,
             .is_lenient = true,
             .clock = &clock(),
+            .protocol = path.is_http2 ? &http::kHttp2 : nullptr,
             .party = party,
             .connection_count = &connections_,
             .dial = [this, tls, resolve](const net::Origin& origin) {

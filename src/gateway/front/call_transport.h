@@ -26,8 +26,9 @@ class CallTransport {
     bool is_public_only = false;
     ByteView client_certificate;  // These two are empty, or the values of GuestSecrets.
     ByteView authorities;
+    bool is_http2 = false;
 
-    TERCET_FIELDS(tenant, is_public_only, client_certificate, authorities)
+    TERCET_FIELDS(tenant, is_public_only, client_certificate, authorities, is_http2)
   };
   // As http::Client::send(). It must not outlive the transport.
   using Send =

@@ -1,5 +1,6 @@
-// Tells a guest the scheme and the host at which its client called it, in a Forwarded header
-// (RFC 7239). A guest may build links from that, so no client can supply its own.
+// Tells a guest its client's address, and the scheme and the host at which that client called it.
+// A guest may count attempts by the first and build links from the second, so no client can supply
+// its own.
 #pragma once
 
 #include "common/exchange/exchange.h"
@@ -8,30 +9,40 @@
 
 namespace tercet::front {
 
-constexpr ByteView kForwardedByTercet = "by=_tercet";
+// Every release lets a name that ends in Client-IP change on a retry: see retry_rules.cpp.
+constexpr ByteView kClientIpHeader = "Tercet-Client-IP";
+constexpr ByteView kForwardedByTercet = "by=_tercet";  // In a Forwarded header (RFC 7239).
 
 inline bool is_client_origin(const http::Header& header) {
-  return header.is("forwarded") && header.value.find(kForwardedByTercet) != ByteView::npos;
+  return header.is(kClientIpHeader) ||
+         (header.is("forwarded") && header.value.find(kForwardedByTercet) != ByteView::npos);
 }
 
-// `host_name` is empty unless the request came by the guest's own. The view may be into `scratch`.
-inline ByteView with_client_origin(ByteView headers, ByteView host_name, bool is_secure,
-                                   Bytes& scratch) {
-  if (host_name.empty() && headers.find(kForwardedByTercet) == ByteView::npos) [[likely]]
-    return headers;
-  scratch.clear();
-  http::append_end_to_end(scratch, headers, is_client_origin);
-  if (host_name.empty()) return scratch;
+struct ClientOrigin {
+  ByteView ip;
+  ByteView host_name;  // Empty unless the request came by the guest's own.
+  bool is_secure = false;
 
-  is_secure |= http::find_header(headers, "x-forwarded-proto") == "https";
-  const Bytes scheme = is_secure ? "https" : "http";
-  const auto origin =
-      net::parse_origin(scheme + "://" + Bytes(http::find_header(headers, "host").value_or("")));
-  const Bytes line =
-      fmt::format("Forwarded: {};proto={};host=\"{}\"\r\n", kForwardedByTercet, scheme,
-                  origin ? origin->text().substr(scheme.size() + 3) : Bytes(host_name));
-  if (scratch.size() + line.size() <= kMaxHeaders) scratch += line;
-  return scratch;
-}
+  // Adds its lines to a request's `headers`, but leaves out any that does not fit.
+  void append_to(Bytes& headers) const {
+    const auto append = [&](ByteView name, ByteView value) {
+      const size_t size = headers.size();
+      http::append_header(headers, name, value);
+      if (headers.size() > kMaxHeaders) headers.resize(size);
+    };
+    if (!host_name.empty()) append("Forwarded", forwarded(headers));
+    append(kClientIpHeader, ip);
+  }
+
+ private:
+  Bytes forwarded(ByteView headers) const {
+    const Bytes scheme =
+        is_secure || http::find_header(headers, "x-forwarded-proto") == "https" ? "https" : "http";
+    const auto origin =
+        net::parse_origin(scheme + "://" + Bytes(http::find_header(headers, "host").value_or("")));
+    return fmt::format("{};proto={};host=\"{}\"", kForwardedByTercet, scheme,
+                       origin ? origin->text().substr(scheme.size() + 3) : Bytes(host_name));
+  }
+};
 
 }  // namespace tercet::front

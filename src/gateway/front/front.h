@@ -8,6 +8,7 @@
 
 #include "common/model/caller_namer.h"
 #include "common/spec/spec.h"
+#include "gateway/front/request_options.h"
 #include "gateway/requests/answer.h"
 #include "platform/http/server.h"
 
@@ -19,16 +20,20 @@ class Directory {
   // Its requests are taken here, whichever gateway owns it.
   struct Here {
     const GuestSpec* spec;
-    Format format = kOldestFormat;  // Its assignment's, which may be later than its spec's.
-    ByteView ticket_key;            // See file_ticket.h. If it is empty, no ticket is taken.
+    ByteView ticket_key;  // See file_ticket.h. If it is empty, no ticket is taken.
   };
   struct Misdirected {};  // This gateway is dedicated to another tenant (421).
   struct Unknown {};      // There is no such guest (404).
   struct Unsure {};       // etcd has not been read yet (503).
-  using Location = std::variant<Here, Misdirected, Unknown, Unsure>;
+  struct NoShard {        // It is for a service, and no shard can take it.
+    uint16_t status;
+    std::string why;
+  };
+  using Location = std::variant<Here, Misdirected, Unknown, Unsure, NoShard>;
 
   virtual ~Directory() = default;
-  // What it points to need last only until the request has been submitted.
+  // For a service's name, it is any of its shards. What it points to need last only until the
+  // request has been submitted.
   virtual Location locate(ByteView name) const = 0;
   // Of the guest that has the host name in these headers as its own.
   virtual Location locate_by_host(ByteView /*headers*/) const { return Unknown{}; }
@@ -42,6 +47,7 @@ class Directory {
 // The client of one request. It can stand wherever a gateway::Respond is wanted.
 struct Caller {
   http::Responder responder;
+  Bytes prefixed_guest{};  // The NAME of /g/NAME, or empty if it came by a host name.
 
   void operator()(const gateway::Answer& answer) const;
 };
@@ -65,14 +71,18 @@ class Front {
   const GuestSpec* identify(const Request& head, const http::Responder& responder) const;
 
  private:
+  struct Route;
+
   // Every answer that does not come from the gateway goes through here. `write` is called later.
   void answer(http::Responder responder, std::function<void(const http::Responder&)> write);
   void refuse(http::Responder responder, uint16_t status, ByteView detail, ByteView headers = {});
-  // `request.target` is now below the guest's URL.
-  void submit(const Directory::Here& guest, const Request& request, uint64_t token,
+  Directory::Location locate_shard(const GuestSpec& called, ByteView name, ByteView headers) const;
+  Route route_and_join(const Request& request, const RequestOptions& options,
+                       const http::Responder& responder) const;
+  void submit(const Route& route, const Request& request, const RequestOptions& options,
               http::Responder responder);
-
-  void submit_file_order(const GuestSpec& spec, const Request& request, http::Responder responder);
+  void submit_file_order(const GuestSpec& spec, const Request& request,
+                         const RequestOptions& options, http::Responder responder);
 
   const Directory& directory_;
   Submit submit_;
@@ -83,7 +93,6 @@ class Front {
   CallerNamer namer_;
   Bytes target_;
   Bytes headers_;
-  Bytes forwarded_;
 };
 
 }  // namespace tercet::front

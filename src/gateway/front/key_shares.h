@@ -14,7 +14,7 @@
 #include <array>
 #include <atomic>
 
-#include "common/spec/spec.h"
+#include "common/spec/key_room.h"
 #include "platform/streams/source.h"
 
 namespace tercet::front {
@@ -24,7 +24,7 @@ class KeyShares {
  public:
   // Counts a request with an ordinary key. False if its source has had its share.
   bool take(const GuestSpec& spec, net::ClientSource source, RealTime now) {
-    const uint64_t share = (uint64_t{spec.key_limit} + spec.key_history) / 64;
+    const uint64_t share = (uint64_t{spec.key_limit} + key_room(spec.key_history)) / 64;
     if (share == 0) return false;
     const Duration price = spec.key_lifetime / static_cast<int64_t>(share);
     // A tenant chooses the lifetime, and must not run up a neighbour's counter for years.

@@ -6,13 +6,14 @@
 #include "common/base/hash.h"
 #include "common/base/probe.h"
 #include "common/exchange/cut_response.h"
+#include "common/exchange/unsent_call.h"
 #include "common/runtime/lifetime.h"
 #include "gateway/front/call_history.h"
 #include "gateway/front/call_repeats.h"
 #include "gateway/front/call_target.h"
 #include "gateway/front/result_headers.h"
-#include "platform/http/content_coding.h"
 #include "platform/http/headers.h"
+#include "platform/partners/content_coding.h"
 
 namespace tercet::front {
 namespace {
@@ -30,7 +31,9 @@ constexpr Duration kLeastInquiry = 250ms;
 constexpr Duration kLeastTime = 250ms;
 
 // A guest's own Host could reach another site behind an allowed address.
-bool is_ours_to_say(const http::Header& header) { return header.is("host"); }
+bool is_ours_to_say(const http::Header& header) {
+  return header.is("host") || header.is(kHttp2Header);
+}
 
 // Host is spelt as in the call's URL, since a guest may have signed it. Firewalls refuse a request
 // that lacks the other two.
@@ -63,9 +66,11 @@ class OutboundCaller::PlacedCall {
         id_{spec.id, number, checksum(encode(call))},
         handler_(std::move(handler)),
         timeout_(std::clamp<Duration>(call.timeout - handler_.time_used, 0ns, kLongestTimeout)),
-        format_(spec.format),
         has_own_key_(has_own_key(call.request)),
-        may_repeat_(may_send_again(spec, call.request, handler_.inherited.value_or(kNever))) {}
+        may_repeat_(handler_.may_be_forgotten
+                        ? is_idempotent(call.request.method)
+                        : may_send_again(spec, call.request, handler_.inherited.value_or(kNever))) {
+  }
 
   void start(std::list<PlacedCall>::iterator place, const GuestSpec& spec, const Call& call,
              const Result<CallTarget>& target) {
@@ -75,8 +80,9 @@ class OutboundCaller::PlacedCall {
           handler_.inherited && spec.revision > 0
               ? "the outcome is unknown: the call may have been sent before an upgrade, but now "
               : "";
-      return after(0ns,
-                   [this, why = Bytes(doubt) + target.error().message] { end({.body = why}); });
+      return after(0ns, [this, why = Bytes(doubt) + target.error().message] {
+        end(handler_.inherited ? Response{.body = why} : unsent_call(why));
+      });
     }
     Bytes headers = headers_to_send(call.request);
     add_call_keys(spec, call, headers);
@@ -154,7 +160,8 @@ class OutboundCaller::PlacedCall {
     if (has_epoch_ended()) return drop();
     if (const std::optional<Response> result = history.result()) {
       TERCET_PROBE("calls: a former gateway handed a result over");
-      return take_outcome(*result, /*has_room=*/true);
+      // A gateway in between may have repeated it.
+      return take_outcome(in_doubt(*result), /*has_room=*/true);
     }
     if (history.was_never_sent()) {
       TERCET_PROBE("calls: no former gateway had sent one");
@@ -202,7 +209,7 @@ class OutboundCaller::PlacedCall {
   void send_in_turn() {
     if (caller_.turns_.take(id_.guest)) return send_if_current();
     const auto give_up = [this] {
-      has_epoch_ended() ? drop() : end({.body = "the gateway had no room for the call in time"});
+      has_epoch_ended() ? drop() : end(unsent_call("the gateway had no room for the call in time"));
     };
     caller_.turns_.await(id_.guest, {[this] { send_if_current(); }, give_up, time_left()});
   }
@@ -294,8 +301,8 @@ class OutboundCaller::PlacedCall {
   void take_outcome(const Response& response, bool has_room) {
     // A call with the guest's own key may be its retry, whose failure it believes only if marked.
     const bool needs_mark = has_own_key_ && response.status >= 400;
-    const Bytes headers = headers_of_result(
-        response, format_, is_repeat_ && !needs_mark ? tells_of_a_repeat : nullptr);
+    const Bytes headers =
+        headers_of_result(response, is_repeat_ && !needs_mark ? tells_of_a_repeat : nullptr);
     if (headers.size() > kMaxHeaders)
       return end(cut_response(response.status, "the response's headers are too long"));
     const Response outcome{response.status, headers, response.body};
@@ -338,7 +345,7 @@ class OutboundCaller::PlacedCall {
   }
 
   void end(const Response& result) {
-    handler_.on_end(result);
+    handler_.on_end(is_repeat_ ? in_doubt(result) : result);
     caller_.calls_.erase(place_);
   }
 
@@ -355,7 +362,6 @@ class OutboundCaller::PlacedCall {
   const gateway::CallId id_;
   const gateway::CallHandler handler_;
   const Duration timeout_;
-  const Format format_;
   const bool has_own_key_;
   const bool may_repeat_;
   std::list<PlacedCall>::iterator place_;

@@ -3,11 +3,12 @@
 #include <algorithm>
 
 #include "common/base/codec.h"
-#include "common/base/format_rules.h"
 #include "common/base/probe.h"
 #include "common/exchange/problems.h"
 #include "common/exchange/siblings.h"
+#include "common/exchange/unsent_call.h"
 #include "common/model/caller_identity.h"
+#include "common/model/shard_choice.h"
 #include "common/model/token_mark.h"
 #include "gateway/front/client_origin.h"
 #include "gateway/front/idempotency_key.h"
@@ -24,7 +25,6 @@ class SiblingCalls::SiblingCall {
               gateway::CallHandler handler)
       : owner_(owner),
         guest_(caller.id),
-        format_(caller.format),
         is_caller_restored_(caller.archive.value.restored_as != RestoredAs::kNothing),
         tenant_(caller.tenant),
         callee_(std::move(callee)),
@@ -47,7 +47,8 @@ class SiblingCalls::SiblingCall {
     http::append_header(headers, "Host", callee_ + ".tercet");
     http::append_header(headers, "Tercet-Caller", caller.name);
     http::append_end_to_end(headers, request.headers, [](const http::Header& header) {
-      return header.is("host") || header.is(kCallerHeader) || is_client_origin(header);
+      return header.is("host") || header.is(kCallerHeader) || is_client_origin(header) ||
+             is_await_header(header.name);
     });
     Bytes target(net::split_url(request.target).target);
     if (!target.starts_with('/')) target.insert(0, "/");
@@ -99,7 +100,14 @@ class SiblingCalls::SiblingCall {
     if (handler_.is_current && !handler_.is_current())
       return send_again("the caller was recovering");
     // Another tenant's guest is as one that does not exist, in words and in time.
-    const Callee callee = cluster.find(callee_);
+    Callee callee = cluster.find(callee_);
+    const Request request = decode<Request>(encoded_).value();
+    if (const GuestSpec* any = callee.spec; any && any->shard.value && any->tenant == tenant_) {
+      const Result<std::string> name = choose_shard(*any, any->name == callee_, request.headers);
+      if (!name) return end({.body = name.error().message});
+      callee = cluster.find(*name);
+      if (callee.spec && !are_of_one_service(*any, *callee.spec)) callee = {};
+    }
     if (!callee.spec || callee.spec->tenant != tenant_) {
       obstacle_ = "this tenant has no guest named " + callee_;
       const RealTime now = owner_.clock_.now();
@@ -112,17 +120,11 @@ class SiblingCalls::SiblingCall {
       return give_up();
     }
     missing_since_.reset();
-    callees_format_ = std::max(callee.format, callee.spec->format);
     if (may_have_arrived_ && is_a_namesake(*callee.spec)) return end_at_a_namesake();
-    if (!format_rules::identifies_callers(callees_format_))
-      return send_again("it has yet to take the cluster's new format");
 
     Bytes storage;
-    const Request request = decode<Request>(encoded_).value();
     ClientInput input{key_, request, identify_caller(*callee.spec, request.headers, {}, storage)};
-    if (handler_.inherited && made_ != WallTime{} &&
-        format_rules::dates_inherited_calls(callees_format_))
-      input.made_at = made_;
+    if (handler_.inherited && made_ != WallTime{}) input.made_at = made_;
     sent_to_ = callee.spec->id;
     sent_at_ = owner_.loop_.now();
     is_repeat_ = std::exchange(may_have_arrived_, true);
@@ -134,10 +136,8 @@ class SiblingCalls::SiblingCall {
 
   // Whether an earlier sending would have gone to another guest, whose keys this one lacks.
   bool is_a_namesake(const GuestSpec& callee) const {
-    if (callee.archive.value.restored_as != RestoredAs::kNothing) return false;
-    if (sent_to_) return sent_to_ != callee.id;
-    return !format_rules::dates_inherited_calls(callees_format_) && made_ != WallTime{} &&
-           callee.born > made_;
+    return callee.archive.value.restored_as == RestoredAs::kNothing && sent_to_ &&
+           sent_to_ != callee.id;
   }
 
   void end_at_a_namesake() {
@@ -168,7 +168,7 @@ class SiblingCalls::SiblingCall {
       return end({.body = "the outcome is unknown: " + callee_ + " no longer has its reply"});
     // A refusal is not recorded under the key, so Tercet's says nothing of an earlier sending. The
     // callee's own shows that none had been carried out, and stands once none can still arrive.
-    if (may_be_of_the_repeat && problem::is_refusal(response, callees_format_)) {
+    if (may_be_of_the_repeat && problem::is_refusal(response)) {
       const bool is_callees = !problem::is_tercets_refusal(response);
       if (is_callees) pause_ = std::max(pause_, strays_gone_at_ - owner_.loop_.now());
       if (!is_callees || sent_at_ < strays_gone_at_)
@@ -178,9 +178,8 @@ class SiblingCalls::SiblingCall {
       return end({.body = "the guest replied with a status that HTTP does not allow"});
     if (response.body.size() > http::Client::kLargeResponse && !find_room()) return;
 
-    Bytes headers = headers_of_result(response, format_, [](const http::Header& header) {
-      return header.is("idempotent-replayed");
-    });
+    Bytes headers = headers_of_result(
+        response, [](const http::Header& header) { return header.is("idempotent-replayed"); });
     // The guest is told only of what may be its own repeat. See PlacedCall::take_outcome().
     if (answer.reply.replayed && has_own_key_ && (!is_repeat_ || response.status >= 400))
       http::append_header(headers, "Idempotent-Replayed", "true");
@@ -224,7 +223,7 @@ class SiblingCalls::SiblingCall {
   }
 
   void end(const Response& result) {
-    handler_.on_end(result);
+    handler_.on_end(result.status == 0 && !may_have_arrived_ ? unsent_call(result.body) : result);
     drop();
   }
 
@@ -237,14 +236,12 @@ class SiblingCalls::SiblingCall {
   SiblingCalls& owner_;
   const RunningClock::User clock_user_{owner_.clock_};
   const GuestId guest_;
-  const Format format_;
   const bool is_caller_restored_;
   const std::string tenant_;
   const std::string callee_;
   const gateway::CallHandler handler_;
   std::optional<RealTime> missing_since_;  // The callee has not been listed since then.
   std::optional<GuestId> sent_to_;
-  Format callees_format_ = kOldestFormat;
   WallTime made_;  // By the caller's calendar.
   std::list<SiblingCall>::iterator place_;
   Bytes key_;

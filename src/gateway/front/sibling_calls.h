@@ -22,7 +22,6 @@ class SiblingCalls {
  public:
   struct Callee {
     const GuestSpec* spec = nullptr;  // Null if this gateway knows of none.
-    Format format = kOldestFormat;    // Its assignment's.
   };
   struct Cluster {
     std::function<Callee(const std::string& name)> find;

@@ -8,7 +8,7 @@
 #include <functional>
 #include <memory>
 
-#include "cluster/membership/mirror.h"
+#include "cluster/membership/directory_follower.h"
 #include "cluster/records/keys.h"
 
 namespace tercet::gateway {
@@ -16,9 +16,9 @@ namespace tercet::gateway {
 class DirectoryAge {
  public:
   // `on_fresh` is given each new fresh_until().
-  DirectoryAge(Loop& loop, Store& store, cluster::Mirror& mirror,
+  DirectoryAge(Loop& loop, Store& store, cluster::DirectoryFollower& directory,
                std::function<void(RealTime)> on_fresh)
-      : loop_(loop), store_(store), mirror_(mirror), on_fresh_(std::move(on_fresh)) {
+      : loop_(loop), store_(store), directory_(directory), on_fresh_(std::move(on_fresh)) {
     ask();
   }
 
@@ -38,14 +38,14 @@ class DirectoryAge {
 
   void on_answer(RealTime asked) {
     if (asked - std::exchange(last_answered_, asked) > kFreshFor) gap_ended_ = asked;
-    if (mirror_.listed_at() < gap_ended_) return mirror_.refresh();
+    if (directory_.listed_at() < gap_ended_) return directory_.refresh();
     fresh_until_ = asked + kFreshFor;
     on_fresh_(fresh_until_);
   }
 
   Loop& loop_;
   Store& store_;
-  cluster::Mirror& mirror_;
+  cluster::DirectoryFollower& directory_;
   const std::function<void(RealTime)> on_fresh_;
   const std::unique_ptr<Timer> timer_ = loop_.make_timer([this] { ask(); });
   RealTime last_answered_ = loop_.now();

@@ -21,12 +21,12 @@
 #include "gateway/main/heap_grower.h"
 #include "gateway/main/review_routes.h"
 #include "gateway/main/tenant_routes.h"
-#include "gateway/relay/passed_share.h"
 #include "gateway/relay/relay.h"
 #include "gateway/threads/client_threads.h"
 #include "node/core/node.h"
 #include "node/core/recording.h"
 #include "platform/loop/poller.h"
+#include "platform/net/accept_queue.h"
 #include "platform/os/address.h"
 #include "platform/os/process_limits.h"
 #include "platform/tls/site_certificates.h"
@@ -97,7 +97,8 @@ void measure_leak(node::Metrics& metrics, const GuestSpec& spec, const GuestRepo
   constexpr double kNone = std::numeric_limits<double>::infinity();
   const LeakBound bound = timing.is_scheduled() ? leak_bound() : LeakBound{kNone, kNone};
   gauge("leak_bound_burst", "The bits that one host can tell it at once.", bound.burst_bits);
-  gauge("leak_bound_rate", "The bits a second that it can tell beside.", bound.bits_per_second);
+  gauge("leak_bound_rate", "The further bits that one host can tell it each second.",
+        bound.bits_per_second);
   if (!timing.is_scheduled() || report.state == GuestState::kRecovering) return;
 
   gauge("slip_budget", "The slips that it may owe.", timing.slip_burst);
@@ -111,7 +112,7 @@ void measure_leak(node::Metrics& metrics, const GuestSpec& spec, const GuestRepo
   metrics.counter("tercet_guest_one_host_leak_total", "The bits that one host can have told it.",
                   leak.bits(), {{"guest", spec.name}});
   gauge("one_host_debt", "The bits that it has yet to pay off.", leak.bits_owed());
-  gauge("least_rung", "The lowest rung that those allow.", leak.rung);
+  gauge("least_rung", "The lowest rung that its debt allows.", leak.rung);
   const auto count_tries = [&](const char* copies, uint64_t tries) {
     metrics.counter("tercet_guest_close_tries_total", "Tries of a step that found under 3 copies.",
                     tries, {{"guest", spec.name}, {"copies", copies}});
@@ -154,7 +155,7 @@ class GatewayRole final : public node::NodeRole {
     cluster::Context context = node_.context();
     context.measure_effort = [this] { return cluster::Effort{.waited = gateway_.time_missed()}; };
     agent_.emplace(std::move(context), self_, agent_handler());
-    directory_age_.emplace(node_.loop(), node_.context().store, agent_->mirror(),
+    directory_age_.emplace(node_.loop(), node_.context().store, agent_->directory(),
                            [this](RealTime until) { routes_.fresh_until = until; });
     add_guest_route("GET", "/v1/hosted/*/logs",
                     [this](GuestId guest, const node::Exchange& exchange) {
@@ -224,17 +225,34 @@ class GatewayRole final : public node::NodeRole {
     count("proposal_frames", "Frames that carried a proposal or an offer.", own.proposal_frames);
     count("bytes_sent", "Bytes sent to hosts.", own.bytes_sent);
     count("bytes_received", "Bytes received from hosts.", own.bytes_received);
+    metrics.gauge("tercet_gateway_bystanders", "Bystanders that it is in touch with.",
+                  own.bystanders);
+    count("late_roll_calls", "Ticks for which no bystander answered within 4 ms.",
+          own.late_roll_calls);
     const http::ServerCounters clients = clients_->counters();
     count("http_requests", "Requests from clients.", clients.requests);
     count("http_malformed", "Requests that were not HTTP.", clients.malformed);
     count("http_evicted", "Connections closed to make room.", clients.evicted);
     count("http_timed_out", "Connections closed for slowness.", clients.timed_out);
+    const net::AcceptQueue unaccepted = net::AcceptQueue::of(clients_->port().socket);
+    const net::HandshakeCounters& handshakes = *clients_->port().handshakes;
+    count("dials_dropped", "Attempts to connect that found the accept queue full.",
+          unaccepted.dropped);
+    count("handshakes", "TLS handshakes completed with clients.", handshakes.completed);
+    count("handshakes_failed", "TLS handshakes that failed, or whose client gave up.",
+          handshakes.failed);
+    metrics.gauge("tercet_gateway_accept_queue", "Connections that wait to be accepted.",
+                  unaccepted.length);
+    metrics.gauge("tercet_gateway_handshakes_waiting", "Connections that wait for a handshake.",
+                  handshakes.waiting);
     count("shed", "Requests refused because the gateway was overloaded.", own.shed);
     count("late_inputs", "Inputs that were read too late for their tick.", own.late_inputs);
     const RelayCounters& hops = relay_->counters();
     count("passed_on", "Requests passed on to their guest's gateway.", hops.passed_on);
-    count("passed_on_unknown", "Those under way when the link to it was lost.", hops.unknown);
-    count("passed_on_late", "Those whose answer came back after its allowance.", hops.late_answers);
+    count("passed_on_unknown", "Passed-on requests that were under way when their link broke.",
+          hops.unknown);
+    count("passed_on_late", "Passed-on requests whose answer came after its allowance.",
+          hops.late_answers);
     count("passed_in", "Requests that other gateways passed on to this one.", hops.taken);
     if (certificates_) {
       metrics.gauge("tercet_gateway_certificate_faults", "Certificates whose files cannot be used.",
@@ -247,7 +265,7 @@ class GatewayRole final : public node::NodeRole {
     metrics.gauge("tercet_gateway_http_connections", "Clients connected.", clients.connections);
     metrics.gauge("tercet_gateway_queue_seconds",
                   "The longest that a request now waits to be read.",
-                  to_seconds(clients_->longest_queue()));
+                  to_seconds(std::max(clients_->longest_queue(), intake_.longest_wait())));
     metrics.gauge("tercet_gateway_client_threads", "Threads that have clients.",
                   clients_->threads_in_use());
     metrics.histogram("tercet_gateway_latency_seconds", "From a request's arrival to its reply.",
@@ -366,7 +384,7 @@ class GatewayRole final : public node::NodeRole {
       if (found.spec) {
         route = std::make_shared<RouteTable::Route>(
             RouteTable::Route{*found.spec, found.local, !self_.may_serve(found.spec->tenant),
-                              found.format, front::file_ticket_key(*log_key_, found.spec->id)});
+                              front::file_ticket_key(*log_key_, found.spec->id)});
         if (!found.key_seed.empty()) route->spec.inherited_key_seed.value = found.key_seed;
         // The controller refuses such a name, but this gateway may have come later.
         if (route->spec.host_name == self_.host_name()) route->spec.host_name.clear();
@@ -382,17 +400,11 @@ class GatewayRole final : public node::NodeRole {
     const auto find = [this](GuestId guest) -> std::optional<Relay::Owner> {
       const cluster::GatewayAgent::Route route = agent_->find(guest);
       if (!route.spec) return std::nullopt;
-      const std::optional<Upgrade>& upgrade = route.spec->upgrade;
-      const bool awaits_token =
-          upgrade && upgrade->to.caller_token_hash != route.spec->caller_token_hash;
-      return Relay::Owner{route.epoch,  route.local,   route.owner_relay,
-                          route.format, route.version, route.spec->bandwidth_mib,
-                          awaits_token};
+      return Relay::Owner{route.epoch, route.local, route.owner_relay, route.version,
+                          route.spec->bandwidth_mib};
     };
     const auto accepts = [this](GuestId guest, uint64_t token) {
-      const GuestSpec& spec = *agent_->find(guest).spec;
-      return accepts_token(spec, token) ||
-             std::ranges::count(present_and_coming_token_hashes(spec), token, mark_of_token) > 0;
+      return accepts_token(*agent_->find(guest).spec, token);
     };
     const auto set_watchful = [this](bool is_watchful) {
       vigil_.reset();
@@ -407,11 +419,6 @@ class GatewayRole final : public node::NodeRole {
             [this](const CallId& call) {
               asked_of_calls_at_ = node_.loop().now();
               return gateway_.news_of(call);
-            },
-            [this](GuestId guest) {
-              const bool has_share = passed_share_.admit_passed(guest, node_.loop().now());
-              if (!has_share) gateway_.count_shed(guest);
-              return has_share;
             }};
   }
 
@@ -437,7 +444,7 @@ class GatewayRole final : public node::NodeRole {
     if (address.empty())
       address = net::HostPort{net::parse_address(node_.options().admin)->host, 0}.address();
     TERCET_TRY(node_.check_link_exposure(address));
-    relay_.emplace(node_.loop(), node_.network(), options_.id, allowance, relay_handler());
+    relay_.emplace(node_.loop(), node_.network(), options_.id, allowance, intake_, relay_handler());
     const Result<Address> listening = relay_->listen(address, self_.url);
     TERCET_TRY(listening);
     self_.relay = node_.advertised(*listening);
@@ -494,7 +501,7 @@ class GatewayRole final : public node::NodeRole {
             .quiesce = std::bind_front(&Gateway::quiesce, &gateway_),
             .resume = std::bind_front(&Gateway::resume, &gateway_),
             .reports = std::bind_front(&Gateway::reports, &gateway_),
-            .set_cluster_deadline = std::bind_front(&Gateway::set_cluster_deadline, &gateway_),
+            .set_cluster_timing = std::bind_front(&Gateway::set_cluster_timing, &gateway_),
             .reaches = std::bind_front(&Gateway::reaches, &gateway_),
             .on_routes = std::bind_front(&GatewayRole::publish_routes, this)};
   }
@@ -525,8 +532,7 @@ class GatewayRole final : public node::NodeRole {
                     front::CallTransport::over_http(node_.loop(), std::move(transport)),
                     std::bind_front(&GatewayRole::inquire, this));
     const auto find = [this](const std::string& name) {
-      const cluster::GatewayAgent::Route route = agent_->find(name);
-      return front::SiblingCalls::Callee{route.spec, route.format};
+      return front::SiblingCalls::Callee{agent_->find_callee(name)};
     };
     const auto submit = [this](GuestId guest, const ClientInput& input, Await await,
                                Respond respond, Arrival arrival) {
@@ -575,8 +581,10 @@ class GatewayRole final : public node::NodeRole {
         node_.loop(), routes_, {options_.listen, tls, options_.threads},
         {[this](GuestId guest, const ClientInput& input, Await await, Respond respond,
                 Arrival arrival) {
-           passed_share_.count_direct(guest, node_.loop().now());
-           gateway_.submit(guest, input, await, std::move(respond), arrival);
+           intake_.offer(guest, {arrival.connection, arrival.request}, input, std::move(respond),
+                         [this, guest, await, arrival](const ClientInput& taken, Respond in_turn) {
+                           gateway_.submit(guest, taken, await, std::move(in_turn), arrival);
+                         });
          },
          std::bind_front(&Gateway::count_shed, &gateway_),
          std::bind_front(&Gateway::on_clients_read, &gateway_),
@@ -637,8 +645,9 @@ class GatewayRole final : public node::NodeRole {
   std::unique_ptr<net::SiteCertificates> certificates_;
   std::unique_ptr<ClientThreads> clients_;
   std::optional<net::Poller::StayAwake> vigil_;
-  PassedShare passed_share_{
-      [this] { return clients_->longest_queue(&ClientThread::queue_for_core); }};
+  Intake intake_{node_.loop(),
+                 {std::bind_front(&net::Poller::pressed_for, &node_.loop().poller()),
+                  std::bind_front(&Gateway::count_shed, &gateway_)}};
   std::optional<Relay> relay_;
   std::optional<cluster::GatewayAgent> agent_;
   std::optional<DirectoryAge> directory_age_;

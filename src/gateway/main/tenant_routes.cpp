@@ -61,9 +61,18 @@ void send_guest_metrics(const Gateway& gateway, const GuestSpec& spec,
   }
   metrics.counter("tercet_calls_total", "Calls that it has made.", usage.calls, {guest});
   for (const auto& [status, count] : usage.call_results) {
-    metrics.counter("tercet_call_results_total", "Their results. Status 0 is a failed call.", count,
-                    {guest, {"status", std::to_string(status)}});
+    metrics.counter("tercet_call_results_total", "Results of its calls. Status 0 is a failed call.",
+                    count, {guest, {"status", std::to_string(status)}});
   }
+  const auto count_holds = [&](const char* what, uint64_t count, double milliseconds) {
+    const node::Metrics::Labels labels{guest, {"what", what}};
+    metrics.counter("tercet_held_total", "Outputs that the schedule held beyond their deadline.",
+                    count, labels);
+    metrics.counter("tercet_held_seconds_total", "How long the schedule held outputs, in all.",
+                    milliseconds / 1000, labels);
+  };
+  count_holds("reply", usage.held_replies, usage.held_replies_ms);
+  count_holds("call", usage.held_calls, usage.held_calls_ms);
   // At a new gateway the count is unknown until the first reply, and a zero would make it jump.
   if (usage.instructions > 0) {
     metrics.counter("tercet_clock_instructions_total", "What its clock has counted.",
@@ -83,6 +92,13 @@ void send_guest_metrics(const Gateway& gateway, const GuestSpec& spec,
   gauge("store_full", "1 if only its store's reserve is left.", usage.store_full ? 1 : 0);
   gauge("keys_used_ratio", "The share of its room for idempotency keys that is taken.",
         usage.key_fill_percent / 100.0);
+  if (usage.feed) {
+    gauge("feed_behind_since_seconds",
+          "The time from which its feed's receiver may lack commits, or 0 if it is current.",
+          usage.feed->behind_since.value_or(0));
+    metrics.counter("tercet_feed_gaps_total", "How often its feed has dropped its backlog.",
+                    usage.feed->gaps, {guest});
+  }
   exchange.reply_bytes("text/plain; version=0.0.4", std::move(metrics).print());
 }
 

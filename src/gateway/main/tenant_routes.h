@@ -1,5 +1,5 @@
 // What a tenant may read of its guest, which the leader relays. Nothing here may tell of a host:
-// see docs/usage.md.
+// see docs/guest-interface.md.
 #pragma once
 
 #include "gateway/core/gateway.h"

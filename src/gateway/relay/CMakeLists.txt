@@ -1,1 +1,1 @@
-tercet_library(tercet::gateway::calls tercet::gateway::requests)
+tercet_library(tercet::gateway::calls tercet::gateway::load)

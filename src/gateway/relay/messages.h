@@ -38,7 +38,7 @@ struct PassedAnswer {
   uint64_t number = 0;  // Its request's.
   Verdict verdict = Verdict::kUnknown;
   Reply reply;
-  ByteView reason;
+  ByteView reason;              // With a reply, it is Answer::held in milliseconds, or empty.
   std::optional<RealTime> due;  // When it is to leave for its client, if that is scheduled.
   ByteView gateway_url;
 
@@ -99,7 +99,7 @@ struct InquiryAnswer {
   TERCET_FIELDS(number, news)
 };
 
-// From format 4 on, in its place.
+// An InquiryAnswer is sent only inside this.
 struct FullInquiryAnswer {
   InquiryAnswer answer;
   std::vector<UnsentEpoch> unsent_in;

@@ -19,8 +19,6 @@ constexpr Duration kWatchfulFor = 10s;
 constexpr Duration kUnusedLinkLife = 10min;
 // For the others to hear that we are leaving, and for what they had sent by then to arrive.
 constexpr Duration kNotice = 100ms;
-// Its connection rests meanwhile: see AdmissionControl.
-constexpr Duration kLateRefusal = 800ms;
 // A batch is in the order of its connections. Those of other gateways follow the owner's own.
 constexpr int kTagShift = 48;
 
@@ -29,17 +27,18 @@ size_t cost_of(const Bytes& input) { return input.size() + 128; }
 }  // namespace
 
 Relay::Relay(Loop& loop, Network& network, const std::string& id, Duration allowance,
-             Handler handler)
+             Intake& intake, Handler handler)
     : loop_(loop),
       network_(network),
       connection_tag_((checksum(id) | 1) << kTagShift),
       allowance_(allowance),
+      intake_(intake),
       handler_(std::move(handler)),
       listener_(loop, allowance, std::bind_front(&Relay::take, this),
                 std::bind_front(&Relay::withdraw, this), handler_.news_of,
                 [this](GuestId guest) {
                   const Owner owner = handler_.find(guest).value_or(Owner{});
-                  return RelayListener::Terms{owner.format, owner.bandwidth_mib};
+                  return RelayListener::Terms{owner.bandwidth_mib};
                 }),
       uploads_(loop, handler_.admits, std::bind_front(&Relay::take_admitted, this)),
       timer_(loop.make_timer([this] { review(); })) {}
@@ -62,12 +61,17 @@ void Relay::pass_on(GuestId guest, Epoch ended, const ClientInput& input, Await 
 void Relay::take(const PassedRequest& request, AcceptedToken token, Respond respond) {
   ++counters_.taken;
   note_activity();
-  if (request.await != Await::kClaimedReply && handler_.has_share &&
-      !handler_.has_share(request.guest)) {
-    return respond({.verdict = Verdict::kUnavailable,
-                    .reason = "The gateway is overloaded",
-                    .leave_at = loop_.now() + kLateRefusal});
-  }
+  if (request.await == Await::kClaimedReply)
+    return take_in_turn(request, token, std::move(respond));
+  intake_.offer(request.guest, {request.connection, request.request}, request.input,
+                std::move(respond),
+                [this, kept = request, token](const ClientInput& input, Respond in_turn) mutable {
+                  kept.input = input;
+                  take_in_turn(kept, token, std::move(in_turn));
+                });
+}
+
+void Relay::take_in_turn(const PassedRequest& request, AcceptedToken token, Respond respond) {
   const bool is_sibling = token.mark == kSiblingToken;
   if (!uploads_.has_one_ahead_of(request) &&
       handler_.admits(request.guest, size_of(request.input), loop_.now() - request.due)) {
@@ -139,8 +143,8 @@ bool Relay::dispatch(Errand& errand, const ClientInput& input) {
                 .due = errand.arrival.time,
                 .await = errand.await,
                 .input = input},
-               {token, is_accepted && !owner->awaits_token ? owner->version : 0},
-               owner->bandwidth_mib, std::move(errand.respond));
+               {token, is_accepted ? owner->version : 0}, owner->bandwidth_mib,
+               std::move(errand.respond));
   return true;
 }
 
@@ -159,6 +163,7 @@ void Relay::hold(Errand errand, const ClientInput& input) {
 }
 
 void Relay::withdraw(const Withdrawal& withdrawal) {
+  intake_.withdraw(withdrawal);
   handler_.withdraw(withdrawal);
   uploads_.withdraw(withdrawal);
   if (const auto held = held_.find(withdrawal.guest); held != held_.end()) {

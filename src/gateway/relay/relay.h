@@ -1,5 +1,5 @@
 // Lets any gateway serve any guest: it passes a request on to the gateway that owns the guest, and
-// holds it for a while if there is none that can be reached. See docs/passing-on.md.
+// holds it for a while if there is none that can be reached. See docs/architecture.md.
 #pragma once
 
 #include <deque>
@@ -8,6 +8,7 @@
 
 #include "common/base/format.h"
 #include "common/spec/spec.h"
+#include "gateway/load/intake.h"
 #include "gateway/relay/relay_listener.h"
 #include "gateway/relay/relay_peer.h"
 #include "gateway/relay/upload_lines.h"
@@ -24,12 +25,9 @@ class Relay {
   struct Owner {
     Epoch epoch;
     bool is_local = false;
-    ByteView address;  // Else of its gateway's relay. Empty while it is between gateways.
-    Format format = kOldestFormat;  // These two are its assignment's.
-    uint64_t version = 0;
+    ByteView address;      // Else of its gateway's relay. Empty while it is between gateways.
+    uint64_t version = 0;  // Its assignment's.
     uint32_t bandwidth_mib = GuestSpec::kUsualBandwidthMib;
-    bool awaits_token =
-        false;  // An upgrade brings another, so only the owner can tell which counts.
   };
   struct Handler {
     std::function<std::optional<Owner>(GuestId)> find;
@@ -46,12 +44,11 @@ class Relay {
     std::function<bool(GuestId, uint64_t token)> accepts;
     // Optional. OutboundCaller::news_of.
     RelayListener::NewsOf news_of;
-    // Optional. PassedShare::admit_passed.
-    std::function<bool(GuestId)> has_share;
   };
 
   // `id` is this gateway's. `allowance` is for each way of a hop.
-  Relay(Loop& loop, Network& network, const std::string& id, Duration allowance, Handler handler);
+  Relay(Loop& loop, Network& network, const std::string& id, Duration allowance, Intake& intake,
+        Handler handler);
 
   // See RelayListener::listen().
   Result<Address> listen(const Address& address, std::string url);
@@ -60,7 +57,7 @@ class Relay {
                Arrival arrival);
   // Wherever the requests are: with their guest here, held, or passed on.
   void withdraw(const Withdrawal& withdrawal);
-  // Asks the gateway at that address, which must know format 3. See RelayPeer::inquire().
+  // Asks the gateway at that address. See RelayPeer::inquire().
   bool inquire(ByteView address, const CallId& call, HearCallNews hear);
   // What find() says may have changed.
   void on_routes_changed() { review_soon(); }
@@ -94,6 +91,7 @@ class Relay {
   };
 
   void take(const PassedRequest& request, AcceptedToken token, Respond respond);
+  void take_in_turn(const PassedRequest& request, AcceptedToken token, Respond respond);
   void take_admitted(const PassedRequest& request, AcceptedToken token, Respond respond);
   // False if it must wait. Otherwise it has been moved from.
   bool dispatch(Errand& errand, const ClientInput& input);
@@ -110,6 +108,7 @@ class Relay {
   Network& network_;
   const uint64_t connection_tag_;
   const Duration allowance_;
+  Intake& intake_;
   const Handler handler_;
   RelayCounters counters_;
   RelayListener listener_;

@@ -1,12 +1,12 @@
 #include "gateway/relay/relay_listener.h"
 
-#include "common/base/format_rules.h"
-
 namespace tercet::gateway {
 namespace {
 
 constexpr Duration kOrderMemory = 5s;
 constexpr size_t kLargestUnshared = 4 << 10;
+
+std::string held_as_reason(Duration held) { return held > 0ns ? std::to_string(held / 1ms) : ""; }
 
 }  // namespace
 
@@ -92,9 +92,11 @@ void RelayListener::answer(uint64_t caller, GuestId guest, uint64_t number, cons
   if (answer.leave_at)
     passed.due = link.allow_for(guest, terms.bandwidth_mib, size, *answer.leave_at);
   if (size <= kLargestUnshared || !answer.owner) {
+    const std::string held = held_as_reason(answer.held);
+    if (!held.empty()) passed.reason = held;
     return link.send(guest, passed);
   }
-  to.gathered = {guest, *answer.owner, {passed}};
+  to.gathered = {guest, *answer.owner, {passed}, answer.held};
   loop_.defer(lifetime_.guard([this, caller] {
     if (const auto still = callers_.find(caller); still != callers_.end())
       send_gathered(still->second);
@@ -104,7 +106,9 @@ void RelayListener::answer(uint64_t caller, GuestId guest, uint64_t number, cons
 void RelayListener::send_gathered(Caller& to) {
   std::optional<Gathered> gathered = std::exchange(to.gathered, std::nullopt);
   if (!gathered) return;
-  auto& [guest, owner, shared] = *gathered;
+  auto& [guest, owner, shared, held] = *gathered;
+  const std::string reason = held_as_reason(held);
+  if (!reason.empty()) shared.answer.reason = reason;
   to.link->send(guest, shared, shared.answer.reply.response.body, &owner);
 }
 
@@ -112,10 +116,7 @@ void RelayListener::answer(RelayLink& link, const CallInquiry& inquiry) {
   CallNews news = news_of_ ? news_of_(inquiry.call) : CallNews{};
   if (news.result && !link.has_room(inquiry.call.guest, news.result->body.size()))
     news = {.is_under_way = true};  // So it is asked again.
-  const InquiryAnswer answer{inquiry.number, news};
-  if (!format_rules::lists_unsent_epochs(terms_of_(inquiry.call.guest).format))
-    return link.send(inquiry.call.guest, answer);
-  link.send(inquiry.call.guest, FullInquiryAnswer{answer, news.unsent_in});
+  link.send(inquiry.call.guest, FullInquiryAnswer{{inquiry.number, news}, news.unsent_in});
 }
 
 }  // namespace tercet::gateway

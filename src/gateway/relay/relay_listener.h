@@ -17,7 +17,6 @@ class RelayListener {
   using NewsOf = std::function<CallNews(const CallId&)>;
   // On which a guest's large replies are sent.
   struct Terms {
-    Format format;
     uint32_t bandwidth_mib;
   };
   using TermsOf = std::function<Terms(GuestId)>;
@@ -52,6 +51,7 @@ class RelayListener {
     GuestId guest;
     SharedBytes owner;
     SharedAnswer shared;
+    Duration held;
   };
   struct Caller {
     std::unique_ptr<RelayLink> link;

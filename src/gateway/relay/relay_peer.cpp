@@ -1,5 +1,7 @@
 #include "gateway/relay/relay_peer.h"
 
+#include <charconv>
+
 namespace tercet::gateway {
 namespace {
 
@@ -40,9 +42,6 @@ bool RelayPeer::prepare() {
         answer.reply.replayed = other.replayed;
         take_answer(answer, owner);
       }
-    }
-    if (const auto* answer = std::get_if<InquiryAnswer>(&message)) {
-      if (const auto hear = inquiries_.extract(answer->number)) hear.mapped()(answer->news);
     }
     if (const auto* full = std::get_if<FullInquiryAnswer>(&message)) {
       CallNews news = full->answer.news;
@@ -110,12 +109,16 @@ void RelayPeer::take_answer(const PassedAnswer& answer, const SharedBytes& owner
   std::optional<RealTime> leave_at;
   if (answer.due) leave_at = *answer.due + link_->lag();
   counters_.late_answers += leave_at && *leave_at < loop_.now();
+  uint32_t held_ms = 0;
+  if (answer.verdict == Verdict::kReplied)
+    std::from_chars(answer.reason.data(), answer.reason.data() + answer.reason.size(), held_ms);
   found.mapped().respond({.verdict = answer.verdict,
                           .reply = answer.reply,
                           .reason = answer.reason,
                           .leave_at = leave_at,
                           .gateway_url = answer.gateway_url,
-                          .owner = &owner});
+                          .owner = &owner,
+                          .held = held_ms * 1ms});
 }
 
 bool RelayPeer::give_up_superseded(const std::function<Epoch(GuestId)>& epoch_of) {

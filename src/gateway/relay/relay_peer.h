@@ -26,7 +26,7 @@ class RelayPeer {
   // If not, it dials, unless it has just done so.
   bool prepare();
   // Only after prepare() has said yes. `request.due` is when it arrived here. It is never sent
-  // again. `token` is left empty for a peer that may not know format 3.
+  // again.
   void pass_on(PassedRequest request, AcceptedToken token, uint32_t bandwidth_mib, Respond respond);
   // Tells the peer of those that it has yet to answer. It answers them all the same.
   void withdraw(const Withdrawal& withdrawal);

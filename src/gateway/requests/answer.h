@@ -33,6 +33,7 @@ struct Answer {
   std::optional<RealTime> leave_at;
   ByteView gateway_url;  // If the request was passed on, that of the gateway which answered.
   const SharedBytes* owner = nullptr;  // If not null, all the views lie in it.
+  Duration held{};                     // See Egress::Handler.
 };
 
 // That its client gets.

@@ -36,11 +36,11 @@ std::optional<InputId> OverdueRequests::find(const ClientInput& input, Await awa
   return found == originals_.end() ? std::nullopt : std::optional(found->second);
 }
 
-Respond join_retry(Respond original, Respond retry, Format format) {
-  return [original = std::move(original), retry = std::move(retry), format](const Answer& answer) {
+Respond join_retry(Respond original, Respond retry) {
+  return [original = std::move(original), retry = std::move(retry)](const Answer& answer) {
     original(answer);
     Answer again = answer;
-    again.reply.replayed |= !problem::is_refusal(answer.reply.response, format);
+    again.reply.replayed |= !problem::is_refusal(answer.reply.response);
     retry(again);
   };
 }

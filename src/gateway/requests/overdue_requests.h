@@ -40,6 +40,6 @@ class OverdueRequests {
 };
 
 // Answers both, the retry as the key table would have.
-Respond join_retry(Respond original, Respond retry, Format format);
+Respond join_retry(Respond original, Respond retry);
 
 }  // namespace tercet::gateway

@@ -283,15 +283,14 @@ void PendingRequests::note_overdue(RealTime sealed_before) {
   }
 }
 
-bool PendingRequests::join_original(const ClientInput& input, Await await, Respond& respond,
-                                    Format format) {
+bool PendingRequests::join_original(const ClientInput& input, Await await, Respond& respond) {
   if (is_large(input.request.body.size())) return false;
   const std::optional<InputId> original = overdue_.find(input, await);
   if (!original) return false;
   Client& client = find(batch_of(*original))->clients[place_of(*original)];
   if (!client.respond || client.joined == kMaxJoined) return false;
   ++client.joined;
-  client.respond = join_retry(std::move(client.respond), std::move(respond), format);
+  client.respond = join_retry(std::move(client.respond), std::move(respond));
   return true;
 }
 

@@ -69,7 +69,7 @@ class PendingRequests {
   // Lets retries join the requests that were sealed before this, and forgets their bytes.
   void note_overdue(RealTime sealed_before);
   // True if `input` repeats such a request, whose answer `respond` is then moved from to share.
-  bool join_original(const ClientInput& input, Await await, Respond& respond, Format format);
+  bool join_original(const ClientInput& input, Await await, Respond& respond);
 
   bool has_sealed() const { return !sealed_.empty(); }
   bool awaits_reply(InputId input) const;

@@ -24,6 +24,21 @@ void UsageMeter::count(const Answer& answer, uint32_t clients) {
   Usage::Second& second = counts_at(answer.leave_at ? *answer.leave_at : loop_.now());
   second.answers += clients;
   if (status >= 400) (status < 500 ? second.client_errors : second.server_errors) += clients;
+  count_hold(answer.held, clients, held_replies_, second);
+}
+
+void UsageMeter::count_call(Duration held, RealTime leave_at) {
+  ++calls_;
+  count_hold(held, 1, held_calls_, counts_at(leave_at));
+}
+
+void UsageMeter::count_hold(Duration held, uint32_t times, Usage::Holds& holds,
+                            Usage::Second& second) {
+  if (held == 0ns) return;
+  holds.count += times;
+  holds.total += times * held;
+  second.held += times;
+  second.longest_hold = std::max(second.longest_hold, held);
 }
 
 void UsageMeter::count_results(ByteView inputs) {
@@ -45,7 +60,9 @@ Usage UsageMeter::usage() const {
   Usage usage{.instructions = instructions_.value_or(0),
               .answers = answers_,
               .calls = calls_,
-              .call_results = call_results_};
+              .call_results = call_results_,
+              .held_replies = held_replies_,
+              .held_calls = held_calls_};
   std::ranges::sort(usage.answers, {}, [](const Usage::Answers& each) {
     return std::pair(each.status, each.by_guest);
   });

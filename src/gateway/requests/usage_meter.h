@@ -21,7 +21,7 @@ class UsageMeter {
   void count(const Answer& answer, uint32_t clients = 1);
   // With a reply that leaves.
   void note_clock(uint64_t instructions, RealTime leave_at);
-  void count_call() { ++calls_; }
+  void count_call(Duration held, RealTime leave_at);
   // Encoded CallResults, back to back, as they are sealed. The guest can tell that moment too.
   void count_results(ByteView inputs);
 
@@ -35,12 +35,15 @@ class UsageMeter {
 
   static int64_t second_of(RealTime time) { return time.time_since_epoch() / 1s; }
   Usage::Second& counts_at(RealTime time);
+  static void count_hold(Duration held, uint32_t times, Usage::Holds& holds, Usage::Second& second);
 
   const Loop& loop_;
   const int64_t first_second_;
   std::optional<uint64_t> instructions_;
   std::vector<Usage::Answers> answers_;  // A guest has few statuses, and can have at most 400.
   uint64_t calls_ = 0;
+  Usage::Holds held_replies_;
+  Usage::Holds held_calls_;
   std::map<uint16_t, uint64_t> call_results_;
   std::array<Slot, kSeconds + 2> slots_;  // With this second, and the next.
 };

@@ -10,7 +10,6 @@
 
 #include "gateway/requests/answer.h"
 #include "gateway/threads/client_thread.h"
-#include "gateway/threads/leftovers.h"
 
 namespace tercet::gateway {
 
@@ -50,7 +49,7 @@ class ClientThreads {
   http::ServerCounters counters() const;
   // Those that have a connection.
   size_t threads_in_use() const;
-  Duration longest_queue(Duration (ClientThread::*queue)() const = &ClientThread::queue) const;
+  Duration longest_queue() const;
 
  private:
   struct Worker {
@@ -61,7 +60,6 @@ class ClientThreads {
   ClientThreads(net::EventLoop& loop, const Options& options, Core core);
 
   void take_requests(Worker& worker);
-  void work_off_leftovers();
   void submit(uint32_t worker, const RequestParcel::Item& item, const ClientInput& input);
   void answer(Worker& worker, Ticket ticket, const Answer& answer);
   // On the thread that accepts.
@@ -75,8 +73,6 @@ class ClientThreads {
   front::UploadPacer uploads_;
   std::vector<Worker> workers_;
   RequestParcel parcel_;
-  Leftovers leftovers_;
-  const std::unique_ptr<Timer> leftovers_timer_;
   size_t draining_ = 0;
 };
 

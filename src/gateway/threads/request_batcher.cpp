@@ -24,12 +24,11 @@ constexpr Duration kWatchfulAfterPassingOn = 10s;
 
 }  // namespace
 
-RequestBatcher::RequestBatcher(Loop& loop, RouteCache& routes, CoreChannel& channel,
-                               Handler handler)
+RequestBatcher::RequestBatcher(Loop& loop, RouteCache& routes, CoreChannel& channel, Task wake_core)
     : loop_(loop),
       routes_(routes),
       channel_(channel),
-      handler_(std::move(handler)),
+      wake_core_(std::move(wake_core)),
       draws_(loop),
       timer_(loop.make_timer([this] { on_timer(); })) {}
 
@@ -47,30 +46,8 @@ void RequestBatcher::add(RequestParcel::Item item, const ClientInput& input, Rea
   } else {
     encode_to(parcel_.inputs, input);
   }
-  count_request(item.guest);
+  ++taken_;
   if (!routes_.is_local(item.guest)) pass_on_soon();
-}
-
-// By the time of the next pass, which saves a look at the clock.
-void RequestBatcher::count_request(GuestId guest) {
-  const net::Party party = net::party_of(guest);
-  // A flood gets in during a rest by way of new connections.
-  if (limit_.is_paused() && !quiet_.contains(party, pass_at_)) {
-    quiet_.count_request(net::Party::kUnidentified, pass_at_);
-  }
-  quiet_.count_request(party, pass_at_);
-  if (++taken_ == limit_.per_tick()) handler_.set_resting(true);
-}
-
-bool RequestBatcher::excepts(net::Party party) const {
-  return taken_ < limit_.per_tick_with_the_quiet() && quiet_.contains(party, pass_at_);
-}
-
-bool RequestBatcher::refuses(GuestId guest) {
-  if (!limit_.refuses() || (!limit_.is_full() && quiet_.contains(net::party_of(guest), pass_at_)))
-    return false;
-  count_request(guest);
-  return true;
 }
 
 void RequestBatcher::note_shed(GuestId guest) {
@@ -109,24 +86,18 @@ void RequestBatcher::on_timer() {
     pass_ends_by_ = now + routes_.shortest_tick() / kPassPart;
   }
   const RealTime tick = tick_.value();
-  const bool is_resting = taken_ >= limit_.per_tick();
-  if (is_resting) last_rested_ = loop_.now();
-  if (!is_resting && !loop_.has_read_until(tick) && now < *pass_ends_by_)
-    return timer_->set(now + 1us);
+  if (!loop_.has_read_until(tick) && now < *pass_ends_by_) return timer_->set(now + 1us);
   pass_ends_by_.reset();
 
   date_merged_requests();
   const size_t taken = std::exchange(taken_, 0);
-  if (is_resting || !parcel_.empty()) last_busy_tick_ = tick;
+  if (!parcel_.empty()) last_busy_tick_ = tick;
   if (tick - last_busy_tick_ < kIdleAfter) {
     give(tick);
-    limit_.note(taken, {handler_.core_busy_for(now), channel_.backlog()}, now);
-    handler_.set_resting(limit_.per_tick() == 0);
     return plan_pass(tick, taken);
   }
   give(RealTime::max());
   tick_.reset();
-  limit_ = {};
   loop_.doze_until({});
 }
 
@@ -148,7 +119,7 @@ void RequestBatcher::date_merged_requests() {
 
 void RequestBatcher::give(RealTime read_until) {
   read_until_ = read_until;
-  if (channel_.give(parcel_, read_until)) handler_.wake_core();
+  if (channel_.give(parcel_, read_until)) wake_core_();
 }
 
 void RequestBatcher::pass_on_soon() {

@@ -9,8 +9,6 @@
 #include <optional>
 
 #include "gateway/threads/core_channel.h"
-#include "gateway/threads/intake_limit.h"
-#include "gateway/threads/quiet_parties.h"
 #include "gateway/threads/route_cache.h"
 #include "gateway/threads/secret_draws.h"
 
@@ -18,28 +16,14 @@ namespace tercet::gateway {
 
 class RequestBatcher {
  public:
-  struct Handler {
-    Task wake_core;
-    // See net::Poller.
-    std::function<Duration(RealTime now)> core_busy_for;
-    std::function<void(bool)> set_resting;
-  };
-
-  RequestBatcher(Loop& loop, RouteCache& routes, CoreChannel& channel, Handler handler);
+  RequestBatcher(Loop& loop, RouteCache& routes, CoreChannel& channel, Task wake_core);
 
   // `unready_at` is when its socket was last seen to be empty.
   void add(RequestParcel::Item item, const ClientInput& input, RealTime unready_at);
   void note_shed(GuestId guest);
   void withdraw(Withdrawal withdrawal);
-  // Whether this party is to be read although the thread rests.
-  bool excepts(net::Party party) const;
-  // If so, it counts the request as read. See IntakeLimit.
-  bool refuses(GuestId guest);
-  // When it last left requests unread for the core's sake.
-  RealTime last_rested() const { return last_rested_; }
 
  private:
-  void count_request(GuestId guest);
   void note_activity(RealTime arrived);
   void plan_pass(RealTime after, size_t expected);
   void on_timer();
@@ -50,13 +34,10 @@ class RequestBatcher {
   Loop& loop_;
   RouteCache& routes_;
   CoreChannel& channel_;
-  const Handler handler_;
+  const Task wake_core_;
   SecretDraws draws_;
   RequestParcel parcel_;
-  IntakeLimit limit_;
-  QuietParties quiet_;
   size_t taken_ = 0;  // Since the last pass.
-  RealTime last_rested_ = RealTime::min();
 
   const std::unique_ptr<Timer> timer_;
   std::optional<RealTime> tick_;  // That of the next pass. Empty while the thread is idle.

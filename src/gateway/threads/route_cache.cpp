@@ -11,7 +11,7 @@ namespace {
 
 front::Directory::Location location_of(const RouteTable::Route& route) {
   if (route.is_barred) return front::Directory::Misdirected{};
-  return front::Directory::Here{&route.spec, route.format, route.ticket_key};
+  return front::Directory::Here{&route.spec, route.ticket_key};
 }
 
 }  // namespace
@@ -38,9 +38,11 @@ void RouteCache::refresh() {
 front::Directory::Location RouteCache::locate(ByteView name) const {
   auto found = routes_.find(name);
   if (found == routes_.end()) {
-    const auto route = table_.find(name);
+    auto route = table_.find(name);
+    if (!route) route = table_.find_shard(name);
     if (!route) return is_complete_ ? Location(Unknown{}) : Unsure{};
-    found = routes_.emplace(route->spec.name, route).first;
+    const GuestSpec& spec = route->spec;
+    found = routes_.emplace(spec.name == name ? spec.name : spec.shard.value->service, route).first;
   }
   return location_of(*found->second);
 }

@@ -18,9 +18,8 @@ class RouteTable {
  public:
   struct Route {
     GuestSpec spec;
-    bool local = false;             // This process owns it.
-    bool is_barred = false;         // This gateway is dedicated to another tenant.
-    Format format = kOldestFormat;  // Its assignment's.
+    bool local = false;      // This process owns it.
+    bool is_barred = false;  // This gateway is dedicated to another tenant.
     Bytes ticket_key;
   };
   // The tick of each guest that this process owns.
@@ -29,6 +28,7 @@ class RouteTable {
   // Null if there is no longer a guest of that name.
   void set(const std::string& name, std::shared_ptr<const Route> route);
   std::shared_ptr<const Route> find(ByteView name) const;
+  std::shared_ptr<const Route> find_shard(ByteView service) const;  // Any of them.
   std::shared_ptr<const Route> find_by_host(ByteView host_name) const;
   bool has_host_names() const;
   LocalGuests local_guests() const;
@@ -41,6 +41,8 @@ class RouteTable {
   std::atomic<bool> is_leaving = false;
 
  private:
+  std::shared_ptr<const Route> find_shard_while_locked(ByteView service) const;
+
   mutable std::mutex mutex_;
   std::map<std::string, std::shared_ptr<const Route>, std::less<>> routes_;
   std::map<std::string, std::shared_ptr<const Route>, std::less<>> by_host_;

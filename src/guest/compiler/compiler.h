@@ -1,5 +1,5 @@
 // Turns a translated module into x86-64 that counts, stops and is saved just as the interpreter's
-// steps are. docs/machine-code.md says how.
+// steps are. docs/instruction-clock.md says how.
 #pragma once
 
 #include "common/base/bytes.h"

@@ -1,6 +1,6 @@
 // What cryptography costs a guest, in instructions. Each cost follows from sizes alone, so a
 // guest's clock tells nothing of a secret. Replicas must agree on these, so one may change only for
-// guests of a new Format. docs/cryptography.md lists them, and benchmarks/clock compares them with
+// guests of a new Format. docs/partners.md lists them, and benchmarks/clock compares them with
 // real time.
 #pragma once
 

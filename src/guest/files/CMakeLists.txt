@@ -1,1 +1,1 @@
-tercet_library(absl::btree tercet::guest::memory)
+tercet_library(absl::btree absl::inlined_vector tercet::guest::memory)

@@ -2,6 +2,7 @@
 
 #include <endian.h>
 
+#include "common/base/codec.h"
 #include "common/base/time.h"
 #include "guest/files/timer_order.h"
 
@@ -12,11 +13,11 @@ constexpr size_t kIndexPrefixSize = 1 + sizeof(uint64_t);
 constexpr size_t kPagesForAMove = 8;
 
 Bytes record_key(AgendaQueue queue, ByteView name) {
-  return "?tog"[static_cast<size_t>(queue)] + Bytes(name);
+  return "?togc"[static_cast<size_t>(queue)] + Bytes(name);
 }
 
 Bytes index_key(AgendaQueue queue, uint64_t due, ByteView name) {
-  return "?TOG"[static_cast<size_t>(queue)] + Bytes(bytes_of(htobe64(due))) + Bytes(name);
+  return "?TOGC"[static_cast<size_t>(queue)] + Bytes(bytes_of(htobe64(due))) + Bytes(name);
 }
 
 uint64_t due_in(ByteView key) { return be64toh(load_at<uint64_t>(key, 1)); }
@@ -28,13 +29,29 @@ uint64_t AgendaEntry::retry_delay() const {
   return std::min<Duration>(1s * (1 << doublings), 1h).count();
 }
 
+void Agenda::set(ByteView key, std::optional<ByteView> value) {
+  if (edit_) encode_to(edit_->writes, key, value);
+  if (pages_.check()) tree_.set(key, value);
+}
+
+void Agenda::repeat(ByteView writes) {
+  for (Decoder decoder(writes); decoder.ok() && !decoder.at_end();) {
+    const auto key = decoder.take<ByteView>();
+    const auto value = decoder.take<std::optional<ByteView>>();
+    if (key.size() > StoreTree::kMaxKey || value.value_or("").size() > StoreTree::kMaxValue)
+      return pages_.set_error(kTooBig);  // The journal may have come with a backup.
+    set(key, value);
+  }
+}
+
 Agenda::Mark Agenda::mark_of(AgendaQueue queue) const {
-  if (!has_marks_) return {};
+  if (!has_marks_ || queue == AgendaQueue::kCalls) return {};
   return load_at<Marks>(pages_.agenda_notes(), 0).at(static_cast<size_t>(queue) - 1);
 }
 
 void Agenda::set_mark(AgendaQueue queue, const Mark& mark) {
   TERCET_CHECK(has_marks_);
+  if (edit_) edit_->can_be_repeated = false;
   auto marks = load_at<Marks>(pages_.agenda_notes(), 0);
   marks.at(static_cast<size_t>(queue) - 1) = mark;
   pages_.set_agenda_notes(bytes_of(marks));
@@ -99,18 +116,17 @@ void Agenda::insert(const AgendaEntry& entry) {
   const Bytes record = Bytes(bytes_of(entry.progress)) + entry.payload;
   if (entry.name.size() > kMaxName || record.size() > StoreTree::kMaxValue)
     pages_.set_error(kTooBig);
-  if (pages_.check()) tree_.set(record_key(entry.queue, entry.name), record);
-  if (pages_.check()) tree_.set(index_key(entry.queue, entry.progress.due, entry.name), "");
+  set(record_key(entry.queue, entry.name), record);
+  set(index_key(entry.queue, entry.progress.due, entry.name), "");
 }
 
 void Agenda::erase(const AgendaEntry& entry) {
-  if (pages_.check()) tree_.set(record_key(entry.queue, entry.name), std::nullopt);
-  if (pages_.check())
-    tree_.set(index_key(entry.queue, entry.progress.due, entry.name), std::nullopt);
+  set(record_key(entry.queue, entry.name), std::nullopt);
+  set(index_key(entry.queue, entry.progress.due, entry.name), std::nullopt);
 }
 
 void Agenda::rewrite_record(const AgendaEntry& entry) {
-  tree_.set(record_key(entry.queue, entry.name), Bytes(bytes_of(entry.progress)) + entry.payload);
+  set(record_key(entry.queue, entry.name), Bytes(bytes_of(entry.progress)) + entry.payload);
 }
 
 void Agenda::pass_over_first(AgendaQueue queue, uint64_t now, bool was_attempted) {
@@ -125,10 +141,11 @@ void Agenda::pass_over_first(AgendaQueue queue, uint64_t now, bool was_attempted
   set_mark(queue, mark);
 }
 
-void Agenda::set_last_status(ByteView webhook, uint32_t status) {
-  std::optional<AgendaEntry> entry = find(AgendaQueue::kOutbox, webhook);
+void Agenda::note_failure(const AgendaEntry& webhook) {
+  std::optional<AgendaEntry> entry = find(AgendaQueue::kOutbox, webhook.name);
   if (!entry) return;
-  entry->progress.last_status = status;
+  entry->progress.last_status = webhook.progress.last_status;
+  entry->progress.renewed_keys = webhook.progress.renewed_keys;
   rewrite_record(*entry);
 }
 
@@ -145,8 +162,18 @@ void Agenda::insert_after_mark(AgendaEntry entry) {
   insert(entry);
 }
 
+void Agenda::end_call(const AgendaEntry& call, Bytes result, uint64_t now) {
+  erase(call);
+  insert_after_mark({AgendaQueue::kTimers,
+                     call.name,
+                     {.due = now, .created = now, .last_status = AgendaEntry::kHasResult},
+                     std::move(result)});
+}
+
 void Agenda::apply(const AgendaWrite& write, uint64_t now, TimerOrder& order) {
-  const std::optional<AgendaEntry> former = find(write.queue, write.name);
+  std::optional<AgendaEntry> former = find(write.queue, write.name);
+  if (!former && write.queue == AgendaQueue::kGivenUp && withdraws_webhooks_)
+    former = find(AgendaQueue::kOutbox, write.name);
   if (former) erase(*former);
   if (former && write.queue == AgendaQueue::kTimers) order.on_removed(former->progress);
   if (!write.value) return;
@@ -159,6 +186,7 @@ void Agenda::apply(const AgendaWrite& write, uint64_t now, TimerOrder& order) {
           {write.queue, write.name, order.progress_of(time), Bytes(value.substr(sizeof time))});
     }
     case AgendaQueue::kOutbox:
+    case AgendaQueue::kCalls:
       return insert_after_mark({write.queue, write.name, {now, now}, Bytes(value)});
     case AgendaQueue::kGivenUp:
       if (former)

@@ -1,5 +1,5 @@
 // What work on files costs a guest, in instructions, beside the bytes that it moves. Changing any
-// of these changes guests' clocks. docs/files.md compares them with the real time taken.
+// of these changes guests' clocks. docs/store.md compares them with the real time taken.
 #pragma once
 
 #include <cstddef>
@@ -26,6 +26,7 @@ constexpr uint64_t kNewColdBlock = 8000;        // Hashing, encrypting and writi
 constexpr uint64_t kCopiedPage = 1000;
 constexpr uint64_t kChangedPage = 3000;  // Making a copy of it, and later writing that to the file.
 constexpr uint64_t of_cell(size_t key_size) { return 40 + key_size / 8; }
+constexpr uint64_t of_editing_leaf(size_t cells) { return 500 + 8 * cells; }  // From format 6.
 // Each call of a transaction sorts all of its writes so far.
 constexpr uint64_t of_listed_write(size_t key_size) { return 200 + key_size; }
 

@@ -45,13 +45,6 @@ class DescriptorTable {
   }
 
   size_t size() const { return entries_.size(); }
-  // The first standard stream that is still open decides.
-  bool has_non_blocking_streams() const {
-    for (size_t number = 0; number < std::min<size_t>(size(), kStandardStreams); ++number) {
-      if (entries_[number]) return !entries_[number]->blocks();
-    }
-    return false;
-  }
 
   // The pointer is good until the next put().
   Outcome<OpenFile*> get(uint64_t number) {

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "common/base/format_rules.h"
 #include "guest/files/costs.h"
 
 namespace tercet::files {
 
-StorePages::StorePages(FileSystem& files, bool counts_free_pages)
-    : files_(files), counts_free_pages_(counts_free_pages) {
+StorePages::StorePages(FileSystem& files, Format format)
+    : files_(files),
+      counts_free_pages_(format_rules::manages_store_space(format)),
+      erases_(format_rules::erases_freed_bytes(format)) {
   const Outcome<NodeId> file = files_.find({kRoot, kFileName}, /*follow_link=*/false);
   if (!file) return;
   const Inode node = files_.nodes().get(*file);
@@ -21,8 +24,16 @@ StorePages::StorePages(FileSystem& files, bool counts_free_pages)
   const ByteView first_page = files_.nodes().block(*file_, 0);
   header_ = load_at<Header>(first_page, 0);
   notes_ = first_page.substr(sizeof header_);
+  if (erases_)
+    first_erased_ = first_erased_in_file_ = load_at<PageId>(first_page, kFirstErasedOffset);
   if (header_.magic != kMagic) set_error(kDamaged);
   if (counts_free_pages_ && header_.counted_free == 0) header_.first_uncounted = header_.first_free;
+}
+
+CommitMark StorePages::mark() const {
+  const auto mark = load_at<CommitMark>(notes_, kMarkOffset - sizeof header_);
+  if (error_ == kDamaged) return {0, 2};
+  return mark.number > 0 ? mark : CommitMark{0, header_.root != 0 ? 1U : 0U};
 }
 
 std::optional<size_t> StorePages::free_pages() const {
@@ -38,11 +49,11 @@ void StorePages::count_more_free_pages() {
 }
 
 ByteView StorePages::read(PageId page) {
-  static constexpr Page kZeros{};
+  static constexpr std::array<char, kBlockSize> kZeros{};
   if (page == 0 || page >= end_) set_error(kDamaged);
   if (const auto found = changed_.find(page); found != changed_.end()) {
     charge(cost::kBlock);
-    return bytes_of(found->second);
+    return found->second.view();
   }
   return page < pages_in_file_ ? files_.nodes().block(*file_, page) : bytes_of(kZeros);
 }
@@ -54,19 +65,24 @@ void StorePages::prefetch(std::vector<PageId> pages) {
 
 char* StorePages::change(PageId page) {
   const ByteView before = read(page);
-  const auto [copy, is_new] = changed_.try_emplace(page);
+  const auto [copy, is_new] = changed_.try_emplace(page, before);
   if (changed_.size() > kMostChanged) set_error(kTooBig);
-  if (is_new) {
-    charge(cost::kChangedPage);
-    before.copy(copy->second.data(), kBlockSize);
-  }
-  return copy->second.data();
+  if (is_new) charge(cost::kChangedPage);
+  return copy->second.bytes.data();
 }
 
 PageId StorePages::allocate() {
   ++pages_taken_;
-  const PageId page = header_.first_free;
+  if (header_.first_free != 0) return take_free_page();
+  const PageId page = first_erased_;
   if (page == 0) return end_++;
+  first_erased_ = load_at<PageId>(read(page), 0);
+  --header_.counted_free;
+  return page;
+}
+
+PageId StorePages::take_free_page() {
+  const PageId page = header_.first_free;
   header_.first_free = load_at<PageId>(read(page), 0);
   if (!counts_free_pages_) return page;
   if (page == header_.first_uncounted) {
@@ -82,13 +98,26 @@ void StorePages::free(Chain chain) {
   header_.first_free = chain.first;
   const uint32_t pages = (chain.size + kChainedBytes - 1) / kChainedBytes;
   pages_taken_ -= pages;
+  pages_freed_ += pages;
   if (counts_free_pages_) header_.counted_free += pages;
+}
+
+void StorePages::erase_freed_pages() {
+  for (size_t left = pages_freed_ + kMostErasedForOthers;
+       left > 0 && header_.first_free != 0 && changed_.size() < kMostChanged && !error_; --left) {
+    const PageId page = take_free_page();
+    char* const bytes = change(page);
+    std::fill_n(bytes, kBlockSize, 0);
+    std::ranges::copy(bytes_of(std::exchange(first_erased_, page)), bytes);
+    ++header_.counted_free;
+  }
 }
 
 StorePages::Chain StorePages::write_chain(ByteView bytes) {
   const PageId first = allocate();
   for (Chain chain{static_cast<uint32_t>(bytes.size()), first, first};;) {
     char* const page = change(chain.last);
+    if (erases_) std::fill_n(page, kBlockSize, 0);
     bytes.remove_prefix(bytes.copy(page + sizeof(PageId), kChainedBytes));
     if (bytes.empty()) return chain;
     chain.last = allocate();
@@ -115,6 +144,7 @@ bool StorePages::takes_reserved_room() const {
 
 Outcome<> StorePages::flush(Timestamp now) {
   if (counts_free_pages_ && !changed_.empty()) count_more_free_pages();
+  if (erases_ && !changed_.empty()) erase_freed_pages();
   TERCET_TRY(check());
   if (changed_.empty()) return {};
   if (takes_reserved_room()) return refuse(kNoSpace);
@@ -125,9 +155,18 @@ Outcome<> StorePages::flush(Timestamp now) {
   // A file takes its quota as it grows, so nothing can fail after this.
   TERCET_TRY(nodes.resize_within_quota(*file, uint64_t{end_} * kBlockSize, now));
   nodes.write(*file, 0, bytes_of(header_));
+  if (new_mark_) {
+    // It has just paid for that page, and a guest with no feed pays no more.
+    const uint64_t owed = files_.take_cost();
+    nodes.write(*file, kMarkOffset, bytes_of(*new_mark_));
+    files_.take_cost();
+    charge(owed);
+  }
   if (new_notes_) nodes.write(*file, sizeof header_, *new_notes_);
-  for (const auto& [page, bytes] : changed_) {
-    nodes.write(*file, uint64_t{page} * kBlockSize, bytes_of(bytes));
+  if (first_erased_ != first_erased_in_file_)
+    nodes.write(*file, kFirstErasedOffset, bytes_of(first_erased_));
+  for (const auto& [page, copy] : changed_) {
+    nodes.write(*file, uint64_t{page} * kBlockSize, copy.view());
   }
   return {};
 }

@@ -3,6 +3,10 @@
 //
 // The file is the tenant's, who may have written anything to it. So a page that is out of range
 // or makes no sense sets an error, which stays, and the caller goes on with zeros and checks once.
+//
+// What a tenant deletes must not stay readable in the file. A freed page first joins the list that
+// page 0's header begins. The flush then overwrites it with zeros, and moves it to a second list.
+// One flush changes at most kMostChanged pages, so it leaves the rest to later ones.
 #pragma once
 
 #include <array>
@@ -10,6 +14,8 @@
 #include <map>
 #include <optional>
 
+#include "common/base/fields.h"
+#include "common/base/format.h"
 #include "guest/files/file_system.h"
 
 namespace tercet::files {
@@ -32,6 +38,15 @@ ByteView bytes_of(const T& value) {
   return {reinterpret_cast<const char*>(&value), sizeof value};
 }
 
+// Names a state of the store's keys, by the last commit that changed them. It lies in page 0.
+struct CommitMark {
+  uint64_t number = 0;
+  Timestamp time = 0;  // It tells a commit from another of that number, which was undone.
+
+  bool operator==(const CommitMark&) const = default;
+  TERCET_FIELDS(number, time)
+};
+
 class StorePages {
  public:
   static constexpr ByteView kFileName = "tercet.store";
@@ -47,7 +62,7 @@ class StorePages {
   };
 
   // Nothing else may change `files` while this object lives.
-  StorePages(FileSystem& files, bool counts_free_pages);
+  StorePages(FileSystem& files, Format format);
 
   // The root of the tree, or 0 if there is none yet.
   PageId& root() { return header_.root; }
@@ -56,6 +71,10 @@ class StorePages {
   // only if a page has changed too.
   ByteView agenda_notes() const { return new_notes_ ? ByteView(*new_notes_) : notes_; }
   void set_agenda_notes(ByteView notes) { new_notes_ = notes; }
+
+  // Before any change. If no commit has been counted, its time tells whether there may be keys.
+  CommitMark mark() const;
+  void set_mark(CommitMark mark) { new_mark_ = mark; }
 
   // Both stay valid as long as this object does.
   ByteView read(PageId page);
@@ -70,6 +89,7 @@ class StorePages {
   Chain write_chain(ByteView bytes);
   Bytes read_chain(Chain chain);
 
+  bool erases() const { return erases_; }
   bool exists() const { return pages_in_file_ > 0; }
   size_t changed_pages() const { return changed_.size(); }
   // Empty if there is no sound store, or its free pages have yet to be counted.
@@ -86,7 +106,12 @@ class StorePages {
   void charge(uint64_t instructions) { files_.charge(instructions); }
 
  private:
-  using Page = std::array<char, kBlockSize>;
+  struct Page {
+    explicit Page(ByteView content) { content.copy(bytes.data(), bytes.size()); }
+    ByteView view() const { return {bytes.data(), bytes.size()}; }
+
+    std::array<char, kBlockSize> bytes;
+  };
   struct Header {
     std::array<char, 8> magic;
     PageId root;
@@ -101,19 +126,30 @@ class StorePages {
   static constexpr size_t kChainedBytes = kBlockSize - sizeof(PageId);
 
   static constexpr size_t kMostCountedAtOnce = 1024;
+  // Beside as many as it has freed, so that what earlier commits left is erased in the end.
+  static constexpr size_t kMostErasedForOthers = 8;
+  static constexpr size_t kFirstErasedOffset = kBlockSize - sizeof(PageId);  // In page 0.
+  static constexpr size_t kMarkOffset = kFirstErasedOffset - sizeof(CommitMark);
 
   void count_more_free_pages();
+  PageId take_free_page();
+  void erase_freed_pages();
   bool takes_reserved_room() const;
 
   FileSystem& files_;
   const bool counts_free_pages_;
+  const bool erases_;
   std::optional<NodeId> file_;
   Header header_{.magic = kMagic};  // It is page 0.
+  PageId first_erased_ = 0;
+  PageId first_erased_in_file_ = 0;
   ByteView notes_;
   std::optional<Bytes> new_notes_;
+  std::optional<CommitMark> new_mark_;
   PageId pages_in_file_ = 0;
   PageId end_ = 1;
   int64_t pages_taken_ = 0;  // Those allocated, less those freed.
+  size_t pages_freed_ = 0;
   std::map<PageId, Page> changed_;
   std::optional<Errno> error_;
 };
@@ -123,7 +159,7 @@ template <class Read>
 auto inspect_store(FileSystem& files, const Read& read) {
   const uint64_t owed = files.take_cost();
   files.set_inspected(true);
-  StorePages pages(files, /*counts_free_pages=*/true);
+  StorePages pages(files, Format::kSixth);
   auto result = std::invoke(read, pages);
   files.set_inspected(false);
   files.take_cost();

@@ -4,13 +4,15 @@
 // than the room that is left. Either way cards are charged, and no record says so.
 //
 // Invariant: while calls that may write are open, the room is at least what their bookings are
-// expected to take, plus half of a fixed margin of 4 MiB. Only a booking may go below that. So
-// - any other commit, and any write to a file, fails if it would leave less,
+// expected to take, plus half of a fixed margin of 4 MiB. Only a program that owes may go below
+// that: see guest/lifecycle/unrest.h. So
+// - any other commit, and a write to a file that does not directly follow a result, fails if it
+//   would leave less,
 // - a call is refused if the room is too little for one more booking, and
 // - requests wait a little before either happens, so that load alone fails none of them.
 //
-// A booking is the first commit after the guest has read a result, unless a timer or a request has
-// woken it since. It is expected to take a page, and twice the mean size of recent bookings.
+// A booking is expected to take a page, and twice the mean size of the first commits after recent
+// results. If that is too little, the booking waits, so a wrong estimate costs only time.
 //
 // All of this follows from the guest's own acts and its files, and is free of charge.
 #pragma once

@@ -3,13 +3,17 @@
 // A node is a page of sorted cells, each a key and a value. A leaf's value is the tenant's, or
 // names the chain of pages that holds it. A branch's value is the number of a child, which has the
 // keys from that cell's up to the next cell's. The key of a branch's first cell is not looked at.
+// So that no deleted key stays in a branch, that one is left empty, and any other is kept a prefix
+// of its child's first key.
 //
 // A node that overflows is split in two. One that shrinks to under half of its page is merged
 // with a neighbour if both fit with room to spare, and one that is empty is freed.
 // docs/formats.md has the bytes. Errors are left in the pages, for the caller to check.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <optional>
+
 #include <span>
 #include <vector>
 
@@ -55,15 +59,17 @@ class StoreTree {
     size_t at;  // In a branch, the cell that was followed. In a leaf, where the key is or belongs.
   };
   // Empty if there is no tree, or after an error.
-  using Descent = std::vector<Step>;
+  using Descent = absl::InlinedVector<Step, 6>;
 
   Descent descend(ByteView key, uint16_t to_height = 0);
   Cell cell_of(const Step& node, size_t index);
   std::vector<Cell> cells_of(const Step& node);
   std::optional<ByteView> value_in(const Step& leaf, ByteView key);
+  bool edit_in_place(const Descent& descent, bool removes, std::optional<Cell> added);
   void rewrite(Descent descent, std::vector<Cell> cells, bool has_shrunk);
   bool merge(const Descent& ancestors, const Step& node, const std::vector<Cell>& cells,
              size_t neighbour_at);
+  void erase_from_branches(ByteView deleted);
   void write_node(PageId page, uint16_t height, std::span<const Cell> cells);
 
   StorePages& pages_;

@@ -8,13 +8,15 @@ namespace tercet::files {
 
 Transaction::Transaction(FileSystem& files, ByteView writes, Format format)
     : format_(format),
-      pages_(files, format_rules::manages_store_space(format)),
+      pages_(files, format),
       tree_(pages_, pages_.root(), format_rules::manages_store_space(format)) {
   for (size_t count = 1, total = 0; !writes.empty(); ++count) {
     auto [key_size, marked_size] = load_at<WriteHeader>(writes, 0);
     const auto queue = static_cast<AgendaQueue>(key_size >> 24);
-    const bool is_of_agenda = queue >= AgendaQueue::kTimers && queue <= AgendaQueue::kGivenUp &&
-                              format_rules::has_agenda(format);
+    const AgendaQueue last_queue =
+        format_rules::has_stored_calls(format) ? AgendaQueue::kCalls : AgendaQueue::kGivenUp;
+    const bool is_of_agenda =
+        queue >= AgendaQueue::kTimers && queue <= last_queue && format_rules::has_agenda(format);
     if (is_of_agenda) key_size &= 0xff'ffff;
     const size_t value_size = marked_size == kDeletion ? 0 : marked_size;
     const size_t size = sizeof(WriteHeader) + key_size + value_size;
@@ -82,6 +84,7 @@ Outcome<Bytes> Transaction::scan(ByteView from, size_t room) {
 }
 
 Outcome<> Transaction::commit(Timestamp now) {
+  mark_before_ = mark_after_ = pages_.mark();
   // For a few writes, the second descents would cost more than they are likely to save.
   constexpr size_t kFewestPrefetched = 8;
   if (writes_.size() >= kFewestPrefetched && pages_.is_on_disk()) {
@@ -96,6 +99,8 @@ Outcome<> Transaction::commit(Timestamp now) {
       if (deletes != value.has_value()) tree_.set(key, value);
     }
   }
+  if (pages_.changed_pages() > 0 && format_rules::has_feeds(format_))
+    pages_.set_mark(mark_after_ = {mark_before_.number + 1, now});
   Agenda agenda(pages_, format_);
   TimerOrder order(agenda_writes_, now, format_);
   for (const AgendaWrite& write : agenda_writes_) {

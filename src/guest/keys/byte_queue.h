@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <cstring>
 #include <vector>
 
 #include "guest/memory/paged_memory.h"
@@ -39,8 +40,20 @@ class ByteQueue {
   size_t size() const { return end() - begin(); }
   const State& state() const { return state_; }
 
-  void append(const void* bytes, size_t size);
-  void read(uint64_t position, void* out, size_t size) const;
+  // These two are inline, since most sizes are constants, and few ranges pass the end of a block.
+  void append(const void* bytes, size_t size) {
+    const ByteView all(static_cast<const char*>(bytes), size);
+    if (end() % kBlockSize == 0 || !is_in_one_block(end(), size)) [[unlikely]]
+      return append_in_pieces(all);
+    memory_.write(offset_of(end()), all);
+    state_.end += size;
+  }
+  void read(uint64_t position, void* out, size_t size) const {
+    TERCET_CHECK(position >= begin() && position + size <= end());
+    if (size == 0 || !is_in_one_block(position, size)) [[unlikely]]
+      return read_in_pieces(position, out, size);
+    std::memcpy(out, memory_.read(offset_of(position), size).data(), size);
+  }
   void overwrite(uint64_t position, char byte) {
     TERCET_CHECK(position >= begin() && position < end());
     memory_.write(offset_of(position), ByteView(&byte, 1));
@@ -65,7 +78,12 @@ class ByteQueue {
  private:
   static constexpr size_t kBlockSize = 64 << 10;
 
-  [[gnu::noinline]] void add_block();
+  static bool is_in_one_block(uint64_t position, size_t size) {
+    return position % kBlockSize + size <= kBlockSize;
+  }
+  [[gnu::noinline]] void append_in_pieces(ByteView rest);
+  [[gnu::noinline]] void read_in_pieces(uint64_t position, void* out, size_t size) const;
+  void add_block();
   [[gnu::noinline]] void drop_blocks(size_t count);
   void cover_blocks();
   size_t shared_memory_in_use() const;

@@ -4,7 +4,8 @@
 #include <bit>
 #include <cstring>
 
-#include "common/spec/data_quota.h"
+#include "common/base/probe.h"
+#include "common/spec/key_room.h"
 #include "guest/files/cold_blocks.h"
 
 namespace tercet::replica {
@@ -16,22 +17,11 @@ constexpr uint32_t kFirstPartitionPage = kFirstCountPage + cold::kFanOut;
 constexpr uint32_t kPagesPerPartition = 32;
 static_assert(files::ColdBlocks::kEndPage <= kFirstCountPage);
 
-// Its keys are in order.
-struct KeyPage {
-  static constexpr size_t kRoom = 341;
-
-  size_t size() const { return std::min<size_t>(count, kRoom); }  // A backup may be forged.
-
-  std::array<uint64_t, kRoom> rests;
-  std::array<uint32_t, kRoom> seconds;
-  uint32_t count;
-};
-static_assert(sizeof(KeyPage) == kPageSize);
 // A page of the fullest table has 250 on average. 341 is over five standard deviations more, and
 // the next page takes the rest.
 static_assert(kMaxKeyHistory / ColdKeys::kPartitions / kPagesPerPartition < 250);
 
-uint32_t partition_of(const ColdKeys::Fingerprint& fingerprint) {
+uint16_t partition_of(const ColdKeys::Fingerprint& fingerprint) {
   uint16_t partition = 0;
   std::memcpy(&partition, &fingerprint[sizeof(uint64_t)], sizeof partition);
   return partition;
@@ -49,11 +39,6 @@ uint32_t first_page_of(uint32_t partition) {
   return kFirstPartitionPage + partition * kPagesPerPartition;
 }
 
-// Past the cache, which is for the guest's files.
-KeyPage read_key_page(memory::PagedMemory& memory, uint32_t page) {
-  return std::bit_cast<KeyPage>(memory.cold().read_once(page));
-}
-
 }  // namespace
 
 struct ColdKeys::Entry {
@@ -61,8 +46,20 @@ struct ColdKeys::Entry {
   uint32_t seconds;  // By the table's clock.
 };
 
-ColdKeys::ColdKeys(memory::PagedMemory& memory, State state)
-    : memory_(&memory), state_(std::move(state)) {
+// Its keys are in order. If it is full, later ones that belong here may be on the next.
+struct ColdKeys::KeyPage {
+  static constexpr size_t kRoom = 341;
+
+  size_t size() const { return std::min<size_t>(count, kRoom); }  // A backup may be forged.
+
+  std::array<uint64_t, kRoom> rests;
+  std::array<uint32_t, kRoom> seconds;
+  uint32_t count;
+};
+
+ColdKeys::ColdKeys(memory::PagedMemory& memory, State state, uint32_t round)
+    : memory_(&memory), state_(std::move(state)), round_(round) {
+  TERCET_CHECK(std::has_single_bit(round));
   for (const Run& run : state_.runs) count_ += run.count;
 }
 
@@ -72,20 +69,50 @@ uint32_t ColdKeys::page_count(uint32_t partition) const {
                             kPagesPerPartition);
 }
 
-std::optional<uint32_t> ColdKeys::page_for(const Fingerprint& fingerprint) const {
-  const uint32_t pages = page_count(partition_of(fingerprint));
+std::optional<uint32_t> ColdKeys::place_for(const Fingerprint& fingerprint) const {
+  const uint32_t partition = partition_of(fingerprint), pages = page_count(partition);
   if (pages == 0) return std::nullopt;
-  return first_page_of(partition_of(fingerprint)) + home_among(pages, rest_of(fingerprint));
+  const uint32_t place = home_among(pages, rest_of(fingerprint));
+  const bool is_seen = !filters_.empty() && place < filters_[partition].size();
+  if (is_seen && !filters_[partition][place].may_hold(rest_of(fingerprint))) return std::nullopt;
+  return place;
 }
 
-void ColdKeys::prefetch(const Fingerprint& fingerprint) const {
-  if (const auto page = page_for(fingerprint)) memory_->cold().prefetch(*page);
+// Past the cache, which is for the guest's files.
+ColdKeys::KeyPage ColdKeys::read_page(uint32_t partition, uint32_t place) const {
+  static_assert(sizeof(KeyPage) == kPageSize);
+  return std::bit_cast<KeyPage>(memory_->cold().read_once(first_page_of(partition) + place));
+}
+
+void ColdKeys::note_page(uint32_t partition, uint32_t place, const KeyPage& page) const {
+  filters_.resize(kPartitions);
+  std::vector<PageFilter>& filters = filters_[partition];
+  filters.reserve(page_count(partition));  // Doubling would waste a third.
+  if (place >= filters.size()) filters.resize(place + 1);
+  filters[place] = page.size() < KeyPage::kRoom
+                       ? PageFilter(std::span(page.rests).first(page.size()))
+                       : PageFilter();
+}
+
+void ColdKeys::prefetch(std::span<const Fingerprint> fingerprints) const {
+  for (const Fingerprint& each : filters_.empty() ? fingerprints.first(0) : fingerprints) {
+    const std::vector<PageFilter>& filters = filters_[partition_of(each)];
+    // The right one, once all of the partition's pages have been seen.
+    if (!filters.empty())
+      filters[home_among(filters.size(), rest_of(each))].prefetch(rest_of(each));
+  }
+  for (const Fingerprint& each : fingerprints) {
+    if (const auto place = place_for(each))
+      memory_->cold().prefetch(first_page_of(partition_of(each)) + *place);
+  }
 }
 
 std::optional<Duration> ColdKeys::find(const Fingerprint& fingerprint) const {
-  const uint32_t end = first_page_of(partition_of(fingerprint) + 1);
-  for (uint32_t number = page_for(fingerprint).value_or(end); number < end; ++number) {
-    const KeyPage page = read_key_page(*memory_, number);
+  const uint32_t partition = partition_of(fingerprint);
+  for (uint32_t place = place_for(fingerprint).value_or(kPagesPerPartition);
+       place < kPagesPerPartition; ++place) {
+    const KeyPage page = read_page(partition, place);
+    note_page(partition, place, page);
     const auto* const last = page.rests.begin() + page.size();
     const auto* const found = std::lower_bound(page.rests.begin(), last, rest_of(fingerprint));
     if (found != last && *found == rest_of(fingerprint))
@@ -97,57 +124,68 @@ std::optional<Duration> ColdKeys::find(const Fingerprint& fingerprint) const {
 
 // The sweep.
 
-void ColdKeys::note(const Fingerprint& fingerprint, uint64_t number, uint64_t end) {
-  if (!state_.swept_since) state_.swept_since = end;
-  const uint32_t partition = partition_of(fingerprint);
-  const uint64_t since_its_step = (end + kKeysPerSweep - partition * kKeysPerStep) % kKeysPerSweep;
-  if (since_its_step < end - std::max(*state_.swept_since, std::min(number, end))) return;
-  gathered_.resize(kPartitions);
-  gathered_[partition].push_back(static_cast<uint32_t>(number));
+void ColdKeys::begin_sweep(uint64_t since, uint32_t round) {
+  TERCET_CHECK(std::has_single_bit(round));
+  state_.swept_since = since;
+  round_ = round;
 }
 
-uint64_t ColdKeys::holds_before(uint64_t end) const {
-  return end - state_.swept_since.value_or(end) >= kKeysPerSweep ? end - kKeysPerSweep : 0;
+void ColdKeys::prepare(const Gathered& gathered, size_t most_keys) {
+  lists_.forget_before(gathered.begin);
+  for (; lists_.end() < gathered.end && most_keys > 0; --most_keys)
+    lists_.add(partition_of(gathered.fingerprint(lists_.end())));
 }
 
-void ColdKeys::step(uint64_t end, Duration expired, const Lookup& lookup) {
-  if (end % kKeysPerStep != 0 || gathered_.empty()) return;
-  const uint32_t partition = end / kKeysPerStep % kPartitions, next = (partition + 1) % kPartitions;
-  for (uint32_t page = 0; !gathered_[next].empty() && page < page_count(next); ++page)
-    memory_->cold().prefetch(first_page_of(next) + page);
+// Partition p has its turn when the count of keys is p * round / kPartitions past a whole round.
+void ColdKeys::step(const Gathered& gathered, Duration expired) {
+  const uint64_t end = gathered.end, since = state_.swept_since.value_or(end);
+  if (end <= since) return prepare(gathered, 2 * kPreparedPerKey);
+  const auto first_at = [&](uint64_t phase) { return (phase * kPartitions + round_ - 1) / round_; };
+  const uint32_t first = first_at(end % round_), last = first_at(end % round_ + 1);
+  if (first == last) return;
+  prepare(gathered);
 
-  std::vector<Entry> entries;
-  for (const uint32_t low_bits : std::exchange(gathered_[partition], {})) {
-    if (const auto key = lookup(end - static_cast<uint32_t>(end - low_bits)))
-      entries.push_back({rest_of(key->first), seconds_of(key->second)});
+  const uint64_t last_turn = end > since + round_ ? end - round_ : 0;
+  const uint32_t next = last % kPartitions;
+  for (uint32_t place = 0; lists_.has_any(next, last_turn) && place < page_count(next); ++place)
+    memory_->cold().prefetch(first_page_of(next) + place);
+  for (uint32_t partition = first; partition < last; ++partition) {
+    if (!lists_.has_any(partition, last_turn)) continue;
+    const std::vector<uint64_t> numbers = lists_.keys_of(partition, last_turn);
+    std::vector<Entry> entries(numbers.size());
+    // The first loop is so short that its cache misses overlap.
+    for (size_t i = 0; i < numbers.size(); ++i)
+      entries[i].rest = rest_of(gathered.fingerprint(numbers[i]));
+    for (size_t i = 0; i < numbers.size(); ++i)
+      entries[i].seconds = seconds_of(gathered.answered(numbers[i]));
+    merge(partition, std::move(entries), expired);
   }
-  if (entries.empty()) return;
+}
+
+void ColdKeys::merge(uint32_t partition, std::vector<Entry> entries, Duration expired) {
+  TERCET_PROBE("keys: swept some to disk");
   // A key that has expired may have been used again. Its latest use comes first, and is kept.
   const auto is_before = [](const Entry& one, const Entry& other) {
     return std::pair(one.rest, other.seconds) < std::pair(other.rest, one.seconds);
   };
   std::sort(entries.begin(), entries.end(), is_before);
   std::vector<Entry> merged;
+  merged.reserve(entries.size() + page_count(partition) * KeyPage::kRoom);
   const auto keep = [&](const Entry& entry) {
     if (time_of(entry.seconds) > expired && (merged.empty() || merged.back().rest < entry.rest))
       merged.push_back(entry);
   };
   auto fresh = entries.begin();
-  for (const Entry& old : read_partition(partition)) {
-    for (; fresh != entries.end() && is_before(*fresh, old); ++fresh) keep(*fresh);
-    keep(old);
+  for (uint32_t place = 0; place < page_count(partition); ++place) {
+    const KeyPage page = read_page(partition, place);
+    for (size_t i = 0; i < page.size(); ++i) {
+      const Entry old{page.rests[i], page.seconds[i]};
+      for (; fresh != entries.end() && is_before(*fresh, old); ++fresh) keep(*fresh);
+      keep(old);
+    }
   }
   std::for_each(fresh, entries.end(), keep);
   write_partition(partition, merged);
-}
-
-std::vector<ColdKeys::Entry> ColdKeys::read_partition(uint32_t partition) const {
-  std::vector<Entry> entries;
-  for (uint32_t at = 0; at < page_count(partition); ++at) {
-    const KeyPage page = read_key_page(*memory_, first_page_of(partition) + at);
-    for (size_t i = 0; i < page.size(); ++i) entries.push_back({page.rests[i], page.seconds[i]});
-  }
-  return entries;
 }
 
 // Only a tenant who has chosen its keys' fingerprints, from a backup, can overfill a partition.
@@ -178,6 +216,7 @@ void ColdKeys::write_partition(uint32_t partition, const std::vector<Entry>& ent
   if (count != page_count(partition))
     cold.write(kFirstCountPage + partition / kPageSize)[partition % kPageSize] =
         static_cast<char>(count);
+  for (uint32_t at = 0; at < count; ++at) note_page(partition, at, pages[at]);
 }
 
 // A backup's keys were answered before time zero, by ten years at most.

@@ -24,4 +24,12 @@ Digest KeyHasher::name(ByteView key) const {
   return name;
 }
 
+uint64_t KeyHasher::fingerprint_again(ByteView label, ByteView hash, LastHash& last) const {
+  if (hash != ByteView(last.hash.data(), last.size)) {
+    last.size = hash.size() <= last.hash.size() ? hash.copy(last.hash.data(), hash.size()) : 0;
+    last.fingerprint = fingerprinter_({label, hash});
+  }
+  return last.fingerprint;
+}
+
 }  // namespace tercet::replica

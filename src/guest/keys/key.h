@@ -3,6 +3,7 @@
 
 #include <absl/hash/hash.h>
 
+#include <array>
 #include <cstdint>
 
 #include "common/base/hash.h"
@@ -43,19 +44,31 @@ class KeyHasher {
 
   // Never that of format 3's headers, so a key is compared by the rule under which it was recorded.
   uint64_t of_headers(ByteView hash) const {
-    return hash.empty() ? of_no_headers_ : fingerprinter_({"caller's headers", hash});
+    return hash.empty() ? of_no_headers_ : fingerprint_again("caller's headers", hash, headers_);
   }
   uint64_t of_signatures(ByteView hash) const {
     return hash.empty() ? 0 : fingerprinter_({"signatures", hash});
   }
   // Of a bearer token that no gateway has checked, by its SHA-256.
   uint64_t of_token(ByteView hash) const {
-    return hash.empty() ? 0 : fingerprinter_({"bearer token", hash});
+    return hash.empty() ? 0 : fingerprint_again("bearer token", hash, token_);
   }
   // The same for all of a guest's callers' tokens, since one may replace another.
   uint64_t of_checked_token() const { return of_checked_token_; }
 
  private:
+  // A server sends the same token and headers with each request.
+  struct LastHash {
+    std::array<char, 32> hash{};
+    size_t size = 0;
+    uint64_t fingerprint = 0;
+  };
+
+  // Requires: `hash` is not empty, and `last` always comes with this label.
+  uint64_t fingerprint_again(ByteView label, ByteView hash, LastHash& last) const;
+
+  mutable LastHash headers_;
+  mutable LastHash token_;
   Secret name_secret_;
   Fingerprinter fingerprinter_;
   uint64_t of_no_headers_ = fingerprinter_({"no headers"});

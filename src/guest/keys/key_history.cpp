@@ -1,17 +1,18 @@
 #include "guest/keys/key_history.h"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <utility>
 
-#include "common/base/format_rules.h"
-#include "common/spec/data_quota.h"
 #include "common/spec/replica_memory.h"
 
 namespace tercet::replica {
 namespace {
 
 constexpr uint32_t kRunsPerLimit = 128;
+// Keys begin to go to disk when one part in so many of their memory is left.
+constexpr uint32_t kShareLeftForASweep = 16;
 
 // All three replicas would stall at the same request, so the index grows step by step only while it
 // can be rebuilt in a millisecond or two. After that it takes its full size.
@@ -29,9 +30,18 @@ size_t most_with_reserves(uint32_t limit, uint32_t replies_limit) {
   return most_keys(limit) + replies_limit + 3 * KeyHistory::kReserve;
 }
 
-// Where ordinary keys go on to the disk, it only bounds the UUIDv7s.
+// What it had under a higher limit stays until the sweep has been round once.
+size_t most_beside_the_disk(uint32_t replies_limit) {
+  return most_with_reserves(kMaxKeyHistoryInMemory, replies_limit) + ColdKeys::kUsualRound;
+}
+
+// The sweep rewrites the table once for each memoryful of keys, so the two grow together.
 uint32_t limit_in_memory(const GuestSpec& spec) {
-  return keeps_keys_on_disk(spec.key_history) ? GuestSpec{}.key_history : spec.key_history;
+  constexpr uint32_t kRoomPerKeyInMemory = kUsualKeyRoom / GuestSpec::kUsualKeyHistory;
+  if (spec.keys_in_memory.value > 0) return std::min(spec.keys_in_memory.value, spec.key_history);
+  if (!starts_with_keys_on_disk(spec.key_history)) return spec.key_history;
+  if (!format_rules::grows_key_room(spec.format)) return GuestSpec::kUsualKeyHistory;
+  return std::max(spec.key_history / kRoomPerKeyInMemory, GuestSpec::kUsualKeyHistory);
 }
 
 }  // namespace
@@ -39,17 +49,18 @@ uint32_t limit_in_memory(const GuestSpec& spec) {
 size_t KeyHistory::memory_for(const GuestSpec& spec) {
   static_assert(kFingerprintSize < ReplicaMemory::kHistoryBytesPerKey);
   static_assert(FifoIndex::kBytesPerItem < ReplicaMemory::kHistoryIndexBytesPerKey);
-  // What it had under a lower limit stays until the sweep has been round once.
-  const size_t first_sweep = keeps_keys_on_disk(spec.key_history) ? ColdKeys::kKeysPerSweep : 0;
-  return ByteQueue::memory_for(
-      (most_with_reserves(key_history_in_memory(spec.key_history), spec.key_limit) + first_sweep) *
-      kFingerprintSize);
+  const size_t keys = may_keep_keys_on_disk(spec)
+                          ? most_beside_the_disk(spec.key_limit)
+                          : most_with_reserves(spec.key_history, spec.key_limit);
+  return ByteQueue::memory_for(keys * kFingerprintSize);
 }
 
-KeyHistory::KeyHistory(const GuestSpec& spec, memory::PagedMemory& memory,
+KeyHistory::KeyHistory(const GuestSpec& spec, Format format, memory::PagedMemory& memory,
                        memory::PagedMemory& of_cold_pages, State state,
                        KeyHistory* of_ordinary_keys)
     : is_for_uuids_(of_ordinary_keys != nullptr),
+      format_(format),
+      key_history_(spec.key_history),
       limit_(limit_in_memory(spec)),
       replies_limit_(spec.key_limit),
       uuid_runs_(state.uuid_runs.value),
@@ -61,22 +72,19 @@ KeyHistory::KeyHistory(const GuestSpec& spec, memory::PagedMemory& memory,
       of_cold_pages_(of_cold_pages) {
   std::memcpy(&index_secret_, derive_secret(spec.seed, "history index").data(),
               sizeof index_secret_);
+  recount();
 
   if (!runs_.empty()) rebuild_index();
-  if (state.cold.value || (!is_for_uuids_ && keeps_keys_on_disk(spec.key_history)))
-    open_cold(state.cold.value.value_or(ColdKeys::State{}));
+  if (state.cold.value || (!is_for_uuids_ && starts_with_keys_on_disk(spec.key_history))) {
+    open_cold(state.cold.value.value_or(ColdKeys::State{}), state.round.value);
+    cold_->prepare(gathered());
+  }
 }
 
-void KeyHistory::open_cold(ColdKeys::State state) {
-  cold_ = std::make_unique<ColdKeys>(of_cold_pages_, std::move(state));
-  uint64_t first = window().begin;
-  for (size_t run = 0; run < uuid_runs_; ++run) first += runs_[run].count;
-  note_for_cold(first);
-}
-
-void KeyHistory::note_for_cold(uint64_t first) {
-  for (uint64_t number = first; number < window().end; ++number)
-    cold_->note(fingerprint_at(number), number, window().end);
+void KeyHistory::open_cold(ColdKeys::State state, uint32_t round) {
+  cold_ = std::make_unique<ColdKeys>(of_cold_pages_, std::move(state),
+                                     round > 0 ? round : ColdKeys::kUsualRound);
+  if (protected_keys_ > 0 && !cold_->state().swept_since) begin_sweep();
 }
 
 void KeyHistory::import_cold(ColdKeys::State state) {
@@ -85,12 +93,38 @@ void KeyHistory::import_cold(ColdKeys::State state) {
   open_cold(std::move(state));
 }
 
+ColdKeys::Gathered KeyHistory::gathered() const {
+  return {window().end - protected_keys_, window().end,
+          [this](uint64_t number) { return fingerprint_at(number); },
+          [this](uint64_t number) { return run_of(number).last_answered; }};
+}
+
+// No key leaves memory until a sweep that begins now has gone round, so all that come meanwhile
+// must fit. A longer round rewrites the table less often.
+uint32_t KeyHistory::longest_round() const {
+  const uint32_t free = limit_ - std::min<size_t>(protected_keys_, limit_);
+  return std::bit_floor(std::max({free, limit_ / kShareLeftForASweep, 1U}));
+}
+
+void KeyHistory::begin_sweep() {
+  if (!format_rules::grows_key_room(format_))
+    return cold_->begin_sweep(window().end, ColdKeys::kUsualRound);
+  cold_->begin_sweep(window().end + protected_keys_ / ColdKeys::kPreparedPerKey, longest_round());
+}
+
+// The first round is short, and frees the memory that lets the later ones be long.
+void KeyHistory::pace_sweep() {
+  if (!cold_) {
+    if (protected_keys_ >= limit_ - limit_ / kShareLeftForASweep) open_cold({});
+  } else if (format_rules::grows_key_room(format_) &&
+             (cold_->round() > limit_ ||
+              (cold_->has_gone_round(window().end) && cold_->round() < longest_round()))) {
+    begin_sweep();
+  }
+}
+
 void KeyHistory::sweep(Duration now, StampSpans& forgotten) {
-  cold_->step(window().end, now - lifetime_, [this](uint64_t number) {
-    return number < window().begin
-               ? std::nullopt
-               : std::optional(std::pair(fingerprint_at(number), run_of(number).last_answered));
-  });
+  cold_->step(gathered(), now - lifetime_);
   if (protected_keys_ == 0) return;
   // UUIDv7s that are in the way leave their stamps.
   while (window().begin + runs_.front().count <= cold_->holds_before(window().end)) {
@@ -106,11 +140,6 @@ bool KeyHistory::is_known_on_disk(const Key& key, Duration now) const {
   return answered && now - *answered < lifetime_;
 }
 
-void KeyHistory::set_format(Format format) {
-  keeps_ordinary_keys_ = format_rules::keeps_keys_for_their_lifetime(format);
-  recount();
-}
-
 // The count must follow from the runs alone, or a replica from a snapshot would differ.
 void KeyHistory::recount() {
   protected_keys_ = mixed_keys_ = 0;
@@ -123,9 +152,10 @@ void KeyHistory::recount() {
 void KeyHistory::set_limits(const GuestSpec& spec, StampSpans& forgotten) {
   lifetime_ = spec.key_lifetime;
   replies_limit_ = spec.key_limit;
-  if (!cold_ && !is_for_uuids_ && keeps_keys_on_disk(spec.key_history)) open_cold({});
-  if (limit_in_memory(spec) == limit_) return;
-  limit_ = limit_in_memory(spec);
+  key_history_ = spec.key_history;
+  const bool is_same = std::exchange(limit_, limit_in_memory(spec)) == limit_in_memory(spec);
+  if (!cold_ && !is_for_uuids_ && starts_with_keys_on_disk(spec.key_history)) open_cold({});
+  if (is_same) return;
   make_room(0, forgotten);
   fingerprints_.discard_spare_blocks();
   if (!runs_.empty()) rebuild_index();
@@ -133,13 +163,12 @@ void KeyHistory::set_limits(const GuestSpec& spec, StampSpans& forgotten) {
 
 void KeyHistory::add(const Key& key, Duration answered, StampSpans& forgotten) {
   const bool is_ordinary = key.stamp == kNoStamp;
-  if (keeps_ordinary_keys_ && !is_ordinary && protected_keys_ > 0) return forgotten.add(key.stamp);
+  if (!is_ordinary && protected_keys_ > 0) return forgotten.add(key.stamp);
   make_room(1, forgotten);
-  const bool is_first_ordinary = keeps_ordinary_keys_ && is_ordinary && !runs_.empty() &&
-                                 runs_.back().stamps.newest() != kNoStamp;
+  const bool is_first_ordinary =
+      is_ordinary && !runs_.empty() && runs_.back().stamps.newest() != kNoStamp;
   // Beyond the limit the runs grow too, so that they stay few.
-  const uint32_t longest =
-      longest_run(keeps_ordinary_keys_ ? std::max<size_t>(limit_, protected_keys_) : limit_);
+  const uint32_t longest = longest_run(std::max<size_t>(limit_, protected_keys_));
   if (runs_.empty() || is_first_ordinary || runs_.back().count >= longest ||
       answered - runs_.back().first_answered > lifetime_ / kRunsPerLimit) {
     runs_.push_back({.first_answered = answered, .last_answered = answered});
@@ -150,39 +179,36 @@ void KeyHistory::add(const Key& key, Duration answered, StampSpans& forgotten) {
   // Every snapshot lists the runs, so each should have one span as a rule.
   if (key.stamp != kNoStamp) run.stamps.add(key.stamp, /*adjacent=*/1min);
   newest_stamp_ = std::max(newest_stamp_, key.stamp);
-  if (keeps_ordinary_keys_ && !is_ordinary) {
+  if (!is_ordinary) {
     uuid_runs_ = runs_.size();
   } else {
     ++protected_keys_;
   }
 
   const Fingerprint fingerprint = fingerprint_of(key);
-  if (cold_ && uuid_runs_ < runs_.size()) cold_->note(fingerprint, window().end, window().end);
+  if (cold_ && is_ordinary && !cold_->state().swept_since) begin_sweep();
   fingerprints_.append(fingerprint.data(), fingerprint.size());
   window().size() > index_.capacity() ? rebuild_index() : index(fingerprint, window().end - 1);
   prepare_full_index();
   if (cold_) sweep(answered, forgotten);
+  if (may_use_disk()) pace_sweep();
 }
 
 void KeyHistory::import_run(const Run& run, ByteView fingerprints, bool only_uuids,
                             StampSpans& forgotten) {
   TERCET_CHECK(run.count > 0 && fingerprints.size() == run.count * kFingerprintSize);
   Run imported = run;
-  imported.count = std::min<size_t>(
-      run.count, keeps_ordinary_keys_ && !only_uuids ? most_protected() : most_keys(limit_));
+  imported.count = std::min<size_t>(run.count, !only_uuids ? most_protected() : most_keys(limit_));
   if (imported.count < run.count) forgotten.add_all(run.stamps);
   make_room(imported.count, forgotten);
   fingerprints.remove_prefix((run.count - imported.count) * kFingerprintSize);
   fingerprints_.append(fingerprints.data(), fingerprints.size());
   newest_stamp_ = std::max(newest_stamp_, run.stamps.newest());
   runs_.push_back(std::move(imported));
-  if (keeps_ordinary_keys_ && only_uuids && protected_keys_ == 0) uuid_runs_ = runs_.size();
+  if (only_uuids && protected_keys_ == 0) uuid_runs_ = runs_.size();
   recount();
   drop_index();
-  if (cold_ && uuid_runs_ < runs_.size()) {
-    cold_->restart_sweep();
-    note_for_cold(window().end - runs_.back().count);
-  }
+  if (cold_ && protected_keys_ > 0) begin_sweep();
 }
 
 void KeyHistory::for_each(const std::function<void(const Run&, Bytes, bool)>& visit) const {
@@ -197,6 +223,13 @@ void KeyHistory::for_each(const std::function<void(const Run&, Bytes, bool)>& vi
 
 void KeyHistory::prefetch_for_add(const Key& key) const {
   if (index_.capacity() > 0) index_.prefetch(scatter(fingerprint_of(key)));
+}
+
+void KeyHistory::prefetch_from_disk(std::span<const Digest> names) const {
+  std::vector<Fingerprint> fingerprints;
+  fingerprints.reserve(names.size());
+  for (const Digest& name : names) fingerprints.push_back(fingerprint_of({.name = name}));
+  cold_->prefetch(fingerprints);
 }
 
 KeyHistory::Fingerprint KeyHistory::fingerprint_of(const Key& key) {
@@ -239,16 +272,14 @@ const KeyHistory::Run& KeyHistory::run_of(uint64_t number) const {
 }
 
 size_t KeyHistory::most_protected() const {
-  return cold_
-             ? most_with_reserves(kMaxKeyHistoryInMemory, replies_limit_) + ColdKeys::kKeysPerSweep
-             : most_with_reserves(limit_, replies_limit_);
+  return may_use_disk() ? most_beside_the_disk(replies_limit_)
+                        : most_with_reserves(limit_, replies_limit_);
 }
 
 // A run that was made under a higher limit is too long to go all at once.
 void KeyHistory::make_room(size_t count, StampSpans& forgotten) {
   while (window().size() + count > most_keys(limit_)) {
-    if (keeps_ordinary_keys_ && uuid_runs_ == 0 && window().size() + count <= most_protected())
-      return;
+    if (uuid_runs_ == 0 && window().size() + count <= most_protected()) return;
     const size_t excess = window().size() + count - limit_;
     drop_oldest(std::min<size_t>(runs_.front().count, excess), forgotten);
   }

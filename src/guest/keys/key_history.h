@@ -9,12 +9,12 @@
 // outstay the limits by one run, which is 1/128 of either. The index over them is written all over,
 // so it is no part of the state, and is rebuilt with the replica.
 //
-// From format 4 on, only UUIDv7s are dropped to make room, since their stamps still refuse their
-// repeats. They must then be at the queue's front. So from format 5 on they have a history of their
-// own: see KeyTable. In format 4, a UUIDv7 does not enter one that holds any ordinary key, and
-// leaves only its stamp at once.
+// Only UUIDv7s are dropped to make room, since their stamps still refuse their repeats. They must
+// then be at the queue's front, so they have a history of their own: see KeyTable. Format 4 may
+// have left some at the front of the other.
 //
-// Under a limit that is kept on disk, ordinary keys go on from here to ColdKeys.
+// Where the guest has more room than memory for them, ordinary keys go on from here to ColdKeys.
+// That begins when the memory is nearly full, so a guest that never fills it has no page on disk.
 //
 // Format 3 put both kinds into one run, and did not record which key was which. So its runs are
 // kept for their whole lifetime, as ordinary keys are.
@@ -24,6 +24,8 @@
 #include <functional>
 #include <vector>
 
+#include "common/base/format_rules.h"
+#include "common/spec/key_room.h"
 #include "guest/keys/byte_queue.h"
 #include "guest/keys/cold_keys.h"
 #include "guest/keys/fifo_index.h"
@@ -53,8 +55,9 @@ class KeyHistory {
     Stamp newest_stamp = kNoStamp;
     Since<Format::kFourth, uint32_t> uuid_runs;  // So many of the oldest hold only UUIDv7s.
     Since<Format::kFourth, std::optional<ColdKeys::State>> cold;
+    Since<Format::kSixth, uint32_t> round;  // ColdKeys::round(), or zero for the usual one.
 
-    TERCET_FIELDS(fingerprints, runs, newest_stamp, uuid_runs, cold)
+    TERCET_FIELDS(fingerprints, runs, newest_stamp, uuid_runs, cold, round)
   };
 
   enum class Finding : uint8_t { kUnknown, kExpired, kKnown };
@@ -64,24 +67,36 @@ class KeyHistory {
 
   // The memories must outlive it, and hold the pages that go with `state`. If there is an
   // `of_ordinary_keys`, this one is for UUIDv7s, and shares `memory` with that.
-  KeyHistory(const GuestSpec& spec, memory::PagedMemory& memory, memory::PagedMemory& of_cold_pages,
-             State state, KeyHistory* of_ordinary_keys = nullptr);
+  // `format` is the state's.
+  KeyHistory(const GuestSpec& spec, Format format, memory::PagedMemory& memory,
+             memory::PagedMemory& of_cold_pages, State state,
+             KeyHistory* of_ordinary_keys = nullptr);
   State state() const {
     return {fingerprints_.state(),
             runs_,
             newest_stamp_,
             {uuid_runs_},
-            {cold_ ? std::optional(cold_->state()) : std::nullopt}};
+            {cold_ ? std::optional(cold_->state()) : std::nullopt},
+            {cold_ && cold_->round() != ColdKeys::kUsualRound ? cold_->round() : 0}};
+  }
+  void raise_format(Format format) { format_ = format; }
+
+  // For ordinary keys, under that --key-history or else its own.
+  uint32_t room(uint32_t key_history) const {
+    return format_rules::grows_key_room(format_) ? key_room(key_history) : key_history;
+  }
+  uint32_t room() const { return room(key_history_); }
+  // False if a backup has brought so many that the next sweep might not fit beside them.
+  bool fits_in_memory() const {
+    return !may_use_disk() || protected_keys_ + ColdKeys::kUsualRound < most_protected();
   }
 
-  void set_format(Format format);
-  bool keeps_ordinary_keys() const { return keeps_ordinary_keys_; }
   // Those that take up the guest's room. Keys of unknown kind have a reserve of their own, so a
   // guest whose history format 3 filled with UUIDv7s can still take ordinary keys.
   size_t ordinary_keys() const {
     return protected_keys_ - std::min(mixed_keys_, kReserve) + (cold_ ? cold_->count() : 0);
   }
-  // Null unless its limit is, or has been, one that is kept on disk.
+  // Null until it first uses the disk.
   const ColdKeys* cold() const { return cold_.get(); }
   // From a backup, before any run.
   void import_cold(ColdKeys::State state);
@@ -118,7 +133,7 @@ class KeyHistory {
   }
   void prefetch_for_add(const Key& key) const;
   // And this asks the disk. Requires: cold().
-  void prefetch_from_disk(const Key& key) const { cold_->prefetch(fingerprint_of(key)); }
+  void prefetch_from_disk(std::span<const Digest> names) const;
 
  private:
   using Fingerprint = std::array<char, kFingerprintSize>;
@@ -128,8 +143,14 @@ class KeyHistory {
   bool may_hold(const Key& key) const { return !runs_.empty() && key.stamp <= newest_stamp_; }
   Finding search(const Key& key, Duration now) const;
   bool is_known_on_disk(const Key& key, Duration now) const;
-  void open_cold(ColdKeys::State state);
-  void note_for_cold(uint64_t first);
+  bool may_use_disk() const {
+    return cold_ || (!is_for_uuids_ && format_rules::grows_key_room(format_) && room() > limit_);
+  }
+  void open_cold(ColdKeys::State state, uint32_t round = 0);
+  ColdKeys::Gathered gathered() const;
+  uint32_t longest_round() const;
+  void begin_sweep();
+  void pace_sweep();
   void sweep(Duration now, StampSpans& forgotten);
   uint64_t scatter(const Fingerprint& fingerprint) const;
   // Keys are numbered in the order in which they came.
@@ -156,9 +177,10 @@ class KeyHistory {
   }
 
   const bool is_for_uuids_;
-  uint32_t limit_;
+  Format format_;
+  uint32_t key_history_;
+  uint32_t limit_;          // In memory.
   uint32_t replies_limit_;  // The key table's. All of its keys may come here too.
-  bool keeps_ordinary_keys_ = false;
   uint32_t uuid_runs_;
   size_t protected_keys_ = 0;  // In all later runs. None of them is dropped to make room.
   size_t mixed_keys_ = 0;      // Of those, the ones in runs that have stamps.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <limits>
 
-#include "common/base/format_rules.h"
 #include "common/exchange/large_body.h"
 #include "common/spec/replica_memory.h"
 
@@ -18,11 +17,11 @@ KeyTable::KeyTable(const GuestSpec& spec, Format format, const Memories& memorie
       lifetime_(spec.key_lifetime),
       count_limit_(spec.key_limit),
       byte_limit_(ReplicaMemory(spec).key_records),
-      ordinary_limit_(size_t{spec.key_limit} + spec.key_history),
       replies_(spec, *memories.keys, std::move(state.replies)),
       reads_(spec, *memories.keys, std::move(state.reads.value), &replies_),
-      history_(spec, *memories.key_history, *memories.files, std::move(state.history)),
-      uuids_(spec, *memories.key_history, *memories.files, std::move(state.uuids.value), &history_),
+      history_(spec, format, *memories.key_history, *memories.files, std::move(state.history)),
+      uuids_(spec, format, *memories.key_history, *memories.files, std::move(state.uuids.value),
+             &history_),
       forgotten_(state.forgotten),
       inherited_seed_(std::move(state.inherited_seed)),
       restored_at_(state.restored_at),
@@ -31,7 +30,6 @@ KeyTable::KeyTable(const GuestSpec& spec, Format format, const Memories& memorie
   static_assert(kMaxLargeMessage <= ReplicaMemory::least_key_records(Format::kFourth));
   static_assert(KeyIndex::kBytesPerKey <= ReplicaMemory::kIndexBytesPerKey);
   TERCET_CHECK(byte_limit_ <= std::numeric_limits<KeyIndex::Place>::max());
-  set_format(format);
 }
 
 KeyTable::State KeyTable::state() const {
@@ -53,12 +51,6 @@ size_t KeyTable::State::memory_in_use() const {
 size_t KeyTable::State::history_in_use() const {
   return ByteQueue::memory_in_use(history.fingerprints) +
          ByteQueue::memory_in_use(uuids.value.fingerprints);
-}
-
-void KeyTable::set_format(Format format) {
-  has_side_queues_ = format_rules::queues_keys_by_kind(format);
-  history_.set_format(format);
-  uuids_.set_format(format);
 }
 
 std::optional<KeyTable::Record> KeyTable::find_record(const Digest& name, Remembered& found) const {
@@ -142,12 +134,11 @@ void KeyTable::set_limits(const GuestSpec& spec, VirtualTime now) {
   lifetime_ = spec.key_lifetime;
   count_limit_ = spec.key_limit;
   byte_limit_ = ReplicaMemory(spec).key_records;
-  ordinary_limit_ = size_t{spec.key_limit} + spec.key_history;
   history_.set_limits(spec, forgotten_.stamps());
   uuids_.set_limits(spec, forgotten_.stamps());
   uuids_.fit_beside(history_, forgotten_.stamps());
   // So that a shorter lifetime makes room at once.
-  while (history_.keeps_ordinary_keys() && ordinary_keys() > 0 && forget_expired(now)) {
+  while (ordinary_keys() > 0 && forget_expired(now)) {
   }
   if (!shrinks) return;
   while (counted_records() > count_limit_ || bytes() > byte_limit_)
@@ -191,7 +182,7 @@ ReplyQueue& KeyTable::next_to_make_room(size_t new_read) {
 }
 
 bool KeyTable::make_room_for_ordinary_key(VirtualTime now) {
-  while (history_.keeps_ordinary_keys() && ordinary_keys() >= ordinary_limit_) {
+  while (ordinary_keys() >= room()) {
     if (!forget_expired(now)) return false;
   }
   return true;
@@ -230,15 +221,6 @@ void KeyTable::prefetch(const Key& key) const {
   (goes_to_uuids(oldest) ? uuids_ : history_).prefetch_for_add(oldest);
 }
 
-std::vector<uint64_t> KeyTable::oldest_credentials(size_t most) const {
-  std::vector<uint64_t> credentials;
-  replies_.for_each([&](const Record& record, uint64_t) {
-    credentials.push_back(record.key.credentials);
-    return credentials.size() < most;
-  });
-  return credentials;
-}
-
 void KeyTable::for_each(VirtualTime now, bool consuming,
                         const std::function<void(const Key&, Duration, Bytes)>& visit) const {
   for (const ReplyQueue* queue : {&replies_, &reads_}) {
@@ -264,9 +246,8 @@ void KeyTable::for_each_run(
 }
 
 void KeyTable::inherit_run(const KeyHistory::Run& run, ByteView fingerprints, RunKind kind) {
-  const bool has_room =
-      has_side_queues_ && uuids_.fit_beside(history_, forgotten_.stamps(), run.count);
-  if (kind != RunKind::kUuids || !has_side_queues_) {
+  const bool has_room = uuids_.fit_beside(history_, forgotten_.stamps(), run.count);
+  if (kind != RunKind::kUuids) {
     history_.import_run(run, fingerprints, kind != RunKind::kAnyKeys, forgotten_.stamps());
   } else if (has_room) {
     uuids_.import_run(run, fingerprints, /*only_uuids=*/true, forgotten_.stamps());
@@ -310,7 +291,7 @@ Stamp KeyTable::stamp_at(VirtualTime time) const {
 
 void KeyTable::add_to_history(const Record& record) {
   StampSpans& stamps = forgotten_.stamps();
-  const bool has_room = has_side_queues_ && uuids_.fit_beside(history_, stamps, 1);
+  const bool has_room = uuids_.fit_beside(history_, stamps, 1);
   if (!goes_to_uuids(record.key)) return history_.add(record.key, record.answered, stamps);
   has_room ? uuids_.add(record.key, record.answered, stamps) : stamps.add(record.key.stamp);
 }

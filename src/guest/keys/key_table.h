@@ -2,8 +2,7 @@
 // room, its key goes on to the KeyHistory.
 //
 // An *ordinary* key is one that is no UUIDv7. Nothing shows its age, so it must be remembered for
-// its whole lifetime, and the table and the history together take only key_limit + key_history of
-// them.
+// its whole lifetime, and the table and the history together take only as many as key_room.h says.
 //
 // The guest's callers' tokens are records too, with no response. When a token's turn comes to be
 // forgotten, it goes to the back instead, until it has done so twice without being used. So it
@@ -75,10 +74,11 @@ class KeyTable {
   static size_t memory_for(const GuestSpec& spec);
 
   // `memories` must outlive the table, and hold the pages that go with `state`.
+  // `format` is the state's.
   KeyTable(const GuestSpec& spec, Format format, const Memories& memories, State state);
   State state() const;
+  void raise_format(Format format) { history_.raise_format(format); }
 
-  void set_format(Format format);
   void set_clocks(const ClockSetting& clocks);
 
   Stamp stamp_at(VirtualTime time) const;
@@ -119,20 +119,22 @@ class KeyTable {
   bool make_room_for_ordinary_key(VirtualTime now);
   // Whether one still fits whose client has brought few. It leaves half of the reserve below.
   bool has_spare_room() const {
-    return ordinary_keys() <
-           ordinary_limit_ + std::min(ordinary_limit_ / 4, KeyHistory::kReserve / 2);
+    return ordinary_keys() < room() + std::min(room() / 4, KeyHistory::kReserve / 2);
   }
   // Whether one that cannot be refused still fits.
-  bool has_reserve() const { return ordinary_keys() < ordinary_limit_ + KeyHistory::kReserve; }
+  bool has_reserve() const { return ordinary_keys() < room() + KeyHistory::kReserve; }
   // Those of requests that were open or kept as the reserve ran out come on top of it.
   bool has_room_for_all_admitted() const {
-    return ordinary_keys() < ordinary_limit_ + 2 * KeyHistory::kReserve;
+    return ordinary_keys() < room() + 2 * KeyHistory::kReserve && history_.fits_in_memory();
+  }
+  // For ordinary keys, under its own limits or those of an upgrade.
+  size_t room() const { return count_limit_ + history_.room(); }
+  size_t room(const Revision& next) const {
+    return size_t{next.key_limit} + history_.room(next.key_history);
   }
   size_t ordinary_keys() const { return replies_.ordinary_keys() + history_.ordinary_keys(); }
   // Of the room for them, and 100 at most.
-  uint8_t fill_percent() const {
-    return std::min<size_t>(100 * ordinary_keys() / ordinary_limit_, 100);
-  }
+  uint8_t fill_percent() const { return std::min<size_t>(100 * ordinary_keys() / room(), 100); }
 
   // A token is given as KeyHasher::of_token().
   bool has_token(uint64_t token) const { return position_of_token(token).has_value(); }
@@ -143,11 +145,11 @@ class KeyTable {
   // Asks the processor for the lines that finding and remembering this key will touch.
   void prefetch(const Key& key) const;
   bool is_on_disk() const { return history_.cold() != nullptr; }
-  void prefetch_from_disk(const Key& key) const { history_.prefetch_from_disk(key); }
+  void prefetch_from_disk(std::span<const Digest> names) const {
+    history_.prefetch_from_disk(names);
+  }
   void add_to(memory::WorkingSet::Builder& set) const { replies_.add_to(set); }
 
-  // Of so many replies at most.
-  std::vector<uint64_t> oldest_credentials(size_t most) const;
   // Each queue's oldest first, each with its age and its response. `consuming` frees each record's
   // memory once it has been visited, and leaves the table of no further use.
   void for_each(VirtualTime now, bool consuming,
@@ -155,7 +157,7 @@ class KeyTable {
   // The history's runs, oldest first, with their times counted from `now`.
   void for_each_run(VirtualTime now,
                     const std::function<void(KeyHistory::Run, Bytes, RunKind)>& visit) const;
-  // With its times counted from `now`. Empty unless keeps_keys_on_disk().
+  // With its times counted from `now`. Empty unless is_on_disk().
   std::optional<ColdKeys::State> export_cold(VirtualTime now) const;
 
   // These three take from the guest that this one is restored from. Runs come before any
@@ -185,7 +187,7 @@ class KeyTable {
   std::optional<Record> find_record(const Digest& name, Remembered& found) const;
   KeyHistory::Finding find_in_history(const Key& key, VirtualTime now) const;
   size_t find_large_reply(const Key& key) const;
-  bool goes_to_uuids(const Key& key) const { return has_side_queues_ && key.stamp != kNoStamp; }
+  bool goes_to_uuids(const Key& key) const { return key.stamp != kNoStamp; }
   Duration measured_for_judging(VirtualTime now) const;
   Duration age_of(const Record& record, VirtualTime now) const;
   bool has_expired(const Record& record, VirtualTime now) const;
@@ -202,8 +204,6 @@ class KeyTable {
   Duration lifetime_;
   size_t count_limit_;
   size_t byte_limit_;
-  size_t ordinary_limit_;
-  bool has_side_queues_ = false;  // Otherwise `reads_` and `uuids_` stay empty.
 
   ReplyQueue replies_;
   ReplyQueue reads_;

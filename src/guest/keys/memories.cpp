@@ -18,12 +18,13 @@ constexpr PageId kFirstFilePage = 3 * kFirstKeyPage;
 constexpr PageId kFirstUndoPage = 8 * kFirstKeyPage;
 constexpr size_t kUndoSpan = 4 * kSpan;
 constexpr PageId kFirstDrainingPage = 12 * kFirstKeyPage;
+constexpr PageId kFirstFeedPage = 13 * kFirstKeyPage;
 
-// The last part is of the draining memory. It counts only while that is in use, since format 3 has
-// none.
+// The last two parts count only while those memories are in use, since earlier formats lack them.
 Digest strong_digest(ByteView parts) {
   static const Bytes of_empty_memory = memory::PageTree().root({});
-  if (parts.ends_with(of_empty_memory)) parts.remove_suffix(of_empty_memory.size());
+  for (int left = 2; left > 0 && parts.ends_with(of_empty_memory); --left)
+    parts.remove_suffix(of_empty_memory.size());
   Digest digest;
   std::memcpy(static_cast<void*>(&digest), sha256(parts).data(), sizeof digest);
   return digest;
@@ -53,13 +54,16 @@ Result<Memories> Memories::reserve(const GuestSpec& spec) {
   TERCET_TRY(undo);
   auto draining = memory::PagedMemory::reserve(kPageSize, kFirstDrainingPage, hasher, kSpan);
   TERCET_TRY(draining);
+  auto feed = memory::PagedMemory::reserve(kPageSize, kFirstFeedPage, hasher, kSpan);
+  TERCET_TRY(feed);
   return Memories{hasher,
                   std::move(*guest),
                   std::move(*keys),
                   std::move(*history),
                   std::move(*files),
                   std::move(*undo),
-                  std::move(*draining)};
+                  std::move(*draining),
+                  std::move(*feed)};
 }
 
 Result<> Memories::prepare_process(const GuestSpec& spec) const {
@@ -127,8 +131,13 @@ Digest Memories::hash(ByteView core) const {
 }
 
 bool StateHasher::add(const Delta& piece) {
-  static constexpr std::array<PageId, 6> kFirstPages = {
-      0, kFirstKeyPage, kFirstHistoryPage, kFirstFilePage, kFirstUndoPage, kFirstDrainingPage};
+  static constexpr std::array<PageId, 7> kFirstPages = {0,
+                                                        kFirstKeyPage,
+                                                        kFirstHistoryPage,
+                                                        kFirstFilePage,
+                                                        kFirstUndoPage,
+                                                        kFirstDrainingPage,
+                                                        kFirstFeedPage};
   if (!piece.core.empty()) core_ = piece.core;
   for (size_t at = 0; at < piece.pages.size(); ++at) {
     const auto first = std::ranges::upper_bound(kFirstPages, piece.pages[at]) - 1;

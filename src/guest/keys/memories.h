@@ -1,5 +1,5 @@
-// A replica's paged state: the guest's own memory, the key table's two, that of its files, and
-// what the first and the last held at the savepoint.
+// A replica's paged state: the guest's own memory, the key table's two, that of its files,
+// what the first and the last held at the savepoint, and a feed's backlog.
 #pragma once
 
 #include <array>
@@ -31,8 +31,9 @@ struct Memories {
 
   // Those that a process writes to.
   std::vector<memory::PagedMemory*> undoable() const { return {guest.get(), files.get()}; }
-  std::array<memory::PagedMemory*, 6> all() const {
-    return {guest.get(), keys.get(), key_history.get(), files.get(), undo.get(), draining.get()};
+  std::array<memory::PagedMemory*, 7> all() const {
+    return {guest.get(), keys.get(),     key_history.get(), files.get(),
+            undo.get(),  draining.get(), feed.get()};
   }
 
   Result<> apply(const Delta& delta);
@@ -48,6 +49,7 @@ struct Memories {
   std::unique_ptr<memory::PagedMemory> files;
   std::unique_ptr<memory::PagedMemory> undo;      // See UndoLog.
   std::unique_ptr<memory::PagedMemory> draining;  // The memory of an old program: see Draining.
+  std::unique_ptr<memory::PagedMemory> feed;      // See FeedBacklog.
 };
 
 // Memories::hash() for a state that is read piece by piece and not kept.
@@ -64,7 +66,7 @@ class StateHasher {
   };
 
   Bytes core_;
-  std::array<Memory, 6> memories_;  // As in Memories::all().
+  std::array<Memory, 7> memories_;  // As in Memories::all().
 };
 
 }  // namespace tercet::replica

@@ -3,7 +3,7 @@
 // The problem: undoing a request that ran out of memory brings back the heap as it was, leaks and
 // garbage included. If that was the cause, every later request fails too, for ever.
 //
-// Such a guest starts again once it has no work open. A busy one may never get there by itself, so
+// Such a guest starts again once it is at rest. A busy one may never get there by itself, so
 // new requests wait for that, for up to 5 s in a minute.
 #pragma once
 
@@ -17,6 +17,8 @@ namespace tercet::replica {
 
 class Exhaustion {
  public:
+  static constexpr Duration kLongestHold = 5s;
+
   // After undoing a request that was refused memory. Only a restart is likely to help
   // after eight in a row, or in time if over one request in nine fails so.
   void on_undone(size_t memory_size, size_t memory_limit, VirtualTime now) {
@@ -30,7 +32,7 @@ class Exhaustion {
 
   bool has_been_full() const { return holds_until_ != VirtualTime{}; }
   bool wants_restart(VirtualTime now) const { return score_ >= kFull || now < holds_until_; }
-  // Requests still fail, and its unmarked work may never end.
+  // For format 5: requests still fail, and its unmarked work may never end.
   bool has_waited_too_long() const { return failed_at_ >= full_since_ + kLongestWait; }
   VirtualTime holds_requests_until() const { return holds_until_; }
 
@@ -40,7 +42,6 @@ class Exhaustion {
  private:
   static constexpr uint32_t kFailure = 8;
   static constexpr uint32_t kFull = 8 * kFailure;
-  static constexpr Duration kLongestHold = 5s;
   static constexpr Duration kBetweenHolds = 55s;
   static constexpr Duration kLongestWait = 120s;
 

@@ -1,5 +1,6 @@
-// The first step of an upgrade, in which the old program serves on but is given no new request.
-// This is a view of one moment of it, which says whether it is over, and how it has ended.
+// The first step of an upgrade, in which the old program serves on but is given no request that
+// came after the order, until it is at rest. This is a view of one moment of it, which says whether
+// it is over, and how it has ended.
 #pragma once
 
 #include <string>
@@ -8,23 +9,32 @@
 
 namespace tercet::replica {
 
-// Requires: `supervisor.is_finishing()`.
-struct Finishing {
-  const Supervisor& supervisor;
-  bool has_open_requests;     // Or other work that must not be cut off.
-  bool awaits_calls;          // Some are open that it waits for until the limit.
-  const std::string& vetoed;  // Why the upgrade cannot be tried at all, if so.
-  bool drains;  // It waits for a partner or a time, and may go on doing so beside the new program.
+class Finishing {
+ public:
+  // `vetoed` says why the upgrade cannot be tried at all, if so. `has_earlier_input` says that some
+  // from before the order is still queued. Requires: `supervisor.is_finishing()`.
+  Finishing(const Supervisor& supervisor, const std::string& vetoed, bool has_earlier_input);
 
   // When the old program has had all its time.
   VirtualTime end() const;
   // When it must next be judged, if the program's own next step is at `next`.
   VirtualTime next_step(VirtualTime next) const;
   bool is_over() const;
-  // Whether all that is left to know is if the program has unmarked work.
-  bool must_ask_about_work() const;
   // Once it is over: why the upgrade is refused. Empty if it goes ahead.
   std::string refusal() const;
+
+ private:
+  bool needs_no_rest() const;
+  bool is_late() const;
+  bool may_go_on_at_the_limit() const;
+  bool would_drop_a_charge() const;
+  std::string explain_unrest() const;
+
+  const Supervisor& supervisor_;
+  const guest::Process& process_;
+  const Supervisor::Order& order_;
+  const std::string& vetoed_;
+  Unrest unrest_;  // Less what the program or its tenant has said does not matter.
 };
 
 }  // namespace tercet::replica

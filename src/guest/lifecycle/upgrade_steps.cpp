@@ -80,12 +80,11 @@ std::string explain_late_finish(bool has_open_requests, Duration limit) {
                           "tercet_ask_to_stop() or Go's OnStop would");
 }
 
-std::string explain_unmarked_work(Duration limit) {
-  return fmt::format(
-      "the old program did not finish within {} s: a goroutine, timeout or call that it began "
-      "while "
-      "serving has yet to end. --time-limit gives it longer, and --discard-memory then gives it up",
-      limit_in_seconds(limit));
+std::string explain_halted(const UpgradeTerms& terms) {
+  return terms.keeps_running
+             ? "it has halted, and takes new settings only as it is revived. --force does that, "
+               "and gives up its memory"
+             : "the old program has halted, so it cannot save. --force gives up its memory";
 }
 
 std::string explain_late_save(const guest::Process& process, Duration limit) {

@@ -25,6 +25,14 @@ bool ends_its_own_jobs(const guest::Process& process);
 // Whether the result of a call that it left open would be lost with it.
 bool must_book_its_calls(const guest::Process& process);
 
+// A program that is built for the store may have had nothing to commit yet. The import alone proves
+// nothing, since JavaScript's runtime always has it, but that also always asks to stop.
+inline bool has_yet_to_use_its_store(const guest::Process& process) {
+  return process.executable().imports_store_commit &&
+         process.save_wish() == guest::SaveWish::kNever && process.file_count() == 0 &&
+         !process.has_open_files();
+}
+
 // Follows one program through its save, or through its start.
 class UpgradeStep {
  public:
@@ -52,9 +60,9 @@ class UpgradeStep {
   bool has_written_since_poll_ = false;
 };
 
+std::string explain_halted(const UpgradeTerms& terms);
 // What to tell the tenant of a step that has not ended within `limit`.
 std::string explain_late_finish(bool has_open_requests, Duration limit);
-std::string explain_unmarked_work(Duration limit);
 std::string explain_late_save(const guest::Process& process, Duration limit);
 std::string explain_late_start(const guest::Process& process, Duration limit);
 

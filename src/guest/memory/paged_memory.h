@@ -15,6 +15,7 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <memory>
 #include <optional>
 #include <span>
@@ -78,8 +79,16 @@ class PagedMemory {
     return length <= size_ && offset <= size_ - length;
   }
   // The range must be contained. So that no write is missed, ask again after each freeze().
-  char* write(size_t offset, size_t length);
-  void write(size_t offset, ByteView bytes);
+  char* write(size_t offset, size_t length) {
+    TERCET_CHECK(contains(offset, length));
+    if (offset % kPageSize + length > kPageSize || !(states_[offset / kPageSize] & kWritten))
+      open_pages(offset, length);
+    return data_ + offset;
+  }
+  void write(size_t offset, ByteView bytes) {
+    char* place = write(offset, bytes.size());
+    if (!bytes.empty()) std::memmove(place, bytes.data(), bytes.size());
+  }
   ByteView read(size_t offset, size_t length) const {
     TERCET_CHECK(contains(offset, length));
     return {data_ + offset, length};
@@ -159,6 +168,7 @@ class PagedMemory {
   Result<> enlarge(size_t reserved);
   // Makes room for a page that it owns, and gives its place.
   Result<size_t> reach(PageId id);
+  void open_pages(size_t offset, size_t length);
   [[gnu::noinline]] void open_page(size_t page);
   void thaw_page(size_t page);
   void set_aside(size_t page);

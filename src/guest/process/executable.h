@@ -16,7 +16,7 @@ struct Executable {
   wasm::Module module;
   std::vector<const HostFunction*> imports;  // By function index.
   uint32_t main = 0;
-  Format least_format = kOldestFormat;  // That a cluster must have for all of its imports.
+  Format least_format = kOldestLabel;  // That a cluster must have for all of its imports.
   // To import one of these is to say that the host need not infer what it tells.
   bool imports_ready = false;
   bool imports_saved = false;

@@ -16,6 +16,11 @@ struct GuestEvent {
   bool is_timer() const { return id == UINT64_MAX; }
   static GuestEvent work_query() { return {UINT64_MAX - 1}; }  // See UnmarkedWork.
   bool is_work_query() const { return id == UINT64_MAX - 1; }
+  // These two stop and start a RuntimeTimer.
+  static GuestEvent rest_query() { return {UINT64_MAX - 2}; }
+  bool is_rest_query() const { return id == UINT64_MAX - 2; }
+  static GuestEvent woken() { return {UINT64_MAX - 3}; }
+  bool is_woken() const { return id == UINT64_MAX - 3; }
 
   TERCET_FIELDS(id, input)
 };

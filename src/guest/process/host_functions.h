@@ -20,8 +20,7 @@ struct HostFunction {
   std::string_view parameters;
   std::string_view results;
   wasm::Value (*call)(ProcessContext&, Arguments);
-  Format since =
-      kOldestFormat;  // Hosts of an earlier release cannot load a module that imports it.
+  Format since = kOldestLabel;  // Hosts of an earlier release cannot load a module that imports it.
 };
 
 // Of the module "tercet": see sdk/tercet.h.

@@ -24,6 +24,7 @@ enum class MessageVerdict : int32_t {
   kNoEvent = -7,
   kNoRoom = -8,
   kInTransaction = -9,
+  kStopping = -10,
 };
 
 // In any case of letters.
@@ -45,5 +46,7 @@ bool has_sound_origin(ByteView url);
 MessageVerdict check_reply(uint32_t status, ByteView headers, ByteView body,
                            bool may_be_replayed = false, size_t body_limit = kMaxBody);
 MessageVerdict check_call(const Call& call, size_t body_limit = kMaxBody);
+// Whether it is accepted, and a gateway would take its origin too.
+bool can_be_sent(const Call& call);
 
 }  // namespace tercet::guest

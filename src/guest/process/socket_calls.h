@@ -10,7 +10,7 @@ struct Interest {
   std::optional<SocketTable::Socket> connection;  // An idle one.
   bool listener = false;
   bool events = false;
-  bool minds_events = false;  // It will take them, however late: see docs/listening.md.
+  bool minds_events = false;  // It will take them, however late: see docs/languages.md.
   bool has_input = false;     // The same call has found something else to read.
 };
 

@@ -187,6 +187,11 @@ void SocketTable::give_event(GuestEvent event, size_t most, size_t body_limit) {
   while (events_.size() > most || census.event_bytes > max_bytes(body_limit)) take_event();
 }
 
+bool SocketTable::has_word_to_save() const {
+  return std::ranges::any_of(
+      events_, [](const GuestEvent& event) { return event.id == 0 && event.input.empty(); });
+}
+
 std::optional<GuestEvent> SocketTable::take_event() {
   if (events_.empty()) return std::nullopt;
   running_census().event_bytes -= events_.front().input.size();

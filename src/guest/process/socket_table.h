@@ -90,6 +90,7 @@ class SocketTable {
   // Beyond the limits the oldest are dropped. From format 5, results wait for room instead.
   void give_event(GuestEvent event, size_t most = kMaxEvents, size_t body_limit = kMaxBody);
   std::optional<GuestEvent> take_event();
+  bool has_word_to_save() const;
 
   // Whether the next request could go there.
   bool is_idle(Socket socket) const;

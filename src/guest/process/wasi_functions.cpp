@@ -60,8 +60,6 @@ Value clock_time_get(ProcessContext& context, Arguments arguments) {
 
 Value random_get(ProcessContext& context, Arguments arguments) {
   if (arguments[1] > kMaxRandom) return kInvalid;
-  context.is_put_off = !context.outside.is_ready_to_draw(arguments[1]);
-  if (context.is_put_off) return kSuccess;
   context.instance.charge(cost::of_random(arguments[1], context.format));
   const Draw draw = context.outside.draw();
   char* const out = context.writable(arguments[0], arguments[1]);

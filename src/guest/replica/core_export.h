@@ -4,7 +4,6 @@
 
 #include "guest/replica/engine_state.h"
 #include "guest/replica/exported_core.h"
-#include "guest/replica/format3_draws.h"
 #include "guest/replica/key_judge.h"
 
 namespace tercet::replica {
@@ -15,19 +14,17 @@ constexpr Response kUnknownAfterRestore{
 
 // The parts of an Engine that a backup reads.
 struct ExportSource {
-  Format format;
   const Supervisor& supervisor;
   Inbox::State untaken;  // The inbox, and behind it the batches that are parked.
   size_t parked_batches;
   const KeptRequests& kept;
   const OpenRequests& requests;
   const KeyJudge& keys;
-  const Format3Draws* format3;  // Null unless the backup is to have seeds.
   const EngineState::Plain& plain;
 };
 
 // It leaves out an ExportedLifecycle, and the calls' payloads.
-ExportedCore core_for_backup(ExportSource source, std::optional<TimerWork::Forecast> forecast);
+ExportedCore core_for_backup(ExportSource source);
 
 // Returns what Engine::open() takes. Requires: `exported` has been checked, and its process
 // imported.

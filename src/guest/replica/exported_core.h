@@ -9,19 +9,18 @@
 
 #include "guest/keys/forgotten_keys.h"
 #include "guest/lifecycle/supervisor.h"
-#include "guest/work/format3_streams.h"
+#include "guest/work/awaiting_requests.h"
+#include "guest/work/format3_seeds.h"
 #include "guest/work/open_requests.h"
 #include "guest/work/outbox_sender.h"
+#include "guest/work/stored_call_sender.h"
 #include "guest/work/withheld_replies.h"
 
 namespace tercet::replica {
 
 // The batch of an input that came with a backup. No log has it, and no client waits for its reply.
 constexpr Index kImportedBatch = 0;
-// Twice the calls that may be open, since a restored guest may be backed up before it repeats its
-// own.
-constexpr size_t kMaxInterrupted = 512;
-// The hashes of callers' tokens that a replica remembers: see CheckedKey.
+// The hashes of callers' tokens that a backup of format 3 may have: see CheckedKey.
 constexpr size_t kMaxCheckedTokens = 64;
 
 struct ExportedCall {
@@ -40,6 +39,25 @@ struct ExportedLifecycle {
   TERCET_FIELDS(format, handover, withheld)
 };
 
+// Of stored calls and the requests that await them, all that is not in the store.
+struct ExportedStoredWork {
+  static ExportedStoredWork of(const StoredCallSender& calls, AwaitingRequests::State awaiting,
+                               VirtualTime now) {
+    for (AwaitingRequests::Waiter& waiter : awaiting) {
+      waiter.until = VirtualTime(
+          std::clamp<Duration>(waiter.until - now, 0ns, CallSettings::kLongestReplyTimeout));
+    }
+    return {calls.sent(), calls.ended(), std::move(awaiting)};
+  }
+  bool empty() const { return sent.empty() && ended.empty() && awaiting.empty(); }
+
+  std::deque<StoredCallSender::Sent> sent;
+  std::deque<StoredCallSender::Ended> ended;
+  AwaitingRequests::State awaiting;  // Their times are counted from the backup.
+
+  TERCET_FIELDS(sent, ended, awaiting)
+};
+
 struct ExportedCore {
   Bytes process;  // From Process::export_state().
   bool was_ready = false;
@@ -55,14 +73,13 @@ struct ExportedCore {
 
   uint64_t last_call = 0;
   uint64_t orphaned_calls = 0;
-  Format3Streams::Exported streams;  // From format 4 on, only the open calls' numbers are set.
+  format3::ExportedStreams streams;  // For the numbers of the open calls.
   // Each is a part of its own in a backup, and may be absent.
-  std::vector<Format3Streams::Interrupted> interrupted;
   std::vector<Bytes> checked_tokens;
-  std::optional<TimerWork> timers;
   std::vector<ExportedCall> whole_calls;         // The open calls that a gateway may take over.
   std::vector<OutboxSender::InFlight> webhooks;  // The open calls that are the outbox's.
   std::optional<ExportedLifecycle> lifecycle;
+  ExportedStoredWork stored;
 
   TERCET_FIELDS(process, was_ready, halt_reason, key_seed, forgotten, requests, crashed,
                 has_orphans, batches, last_call, orphaned_calls, streams)

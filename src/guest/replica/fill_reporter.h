@@ -1,4 +1,5 @@
-// Tells the gateway how full a guest's keys, memory and files are, whenever that has changed.
+// Tells the gateway how full a guest's keys, memory and files are, what it is waiting for and
+// what it has dropped, whenever that has changed.
 #pragma once
 
 #include <optional>
@@ -11,7 +12,6 @@ class FillReporter {
  public:
   // All must outlive it.
   struct Dependencies {
-    const Format& format;
     const Supervisor& supervisor;
     const KeyTable& keys;
     const Memories& memories;
@@ -20,10 +20,15 @@ class FillReporter {
 
   FillReporter(Dependencies with, std::optional<Output> last);
 
-  void report(VirtualTime at);
+  // `more` is added to what has been dropped.
+  void report(VirtualTime at, DroppedWork more = {});
+  void report_feed(VirtualTime at, const FeedStatus& feed);
+  const FeedStatus& last_feed() const { return last_fill_.feed; }
   const std::optional<Output>& last() const { return last_; }
 
  private:
+  void emit(VirtualTime at, const GuestFill& fill);
+
   Dependencies with_;
   std::optional<Output> last_;
   GuestFill last_fill_;  // Its payload, decoded.

@@ -8,6 +8,7 @@
 
 #include <vector>
 
+#include "common/exchange/retry_rules.h"
 #include "guest/keys/key_table.h"
 #include "guest/replica/format3_callers.h"
 #include "guest/work/kept_requests.h"
@@ -19,7 +20,7 @@ class KeyJudge {
  public:
   struct Attempt {
     const Key& key;
-    ByteView encoded;   // The whole Input.
+    const ClientInput& input;
     bool was_admitted;  // When it was saved, its key was young enough and there was room for it.
     VirtualTime now;
   };
@@ -30,14 +31,11 @@ class KeyJudge {
     Bytes response;          // For kReplay and kRefuse: an encoded Response.
   };
 
-  // `spec` is the one in force, and follows upgrades. It and `memories` must outlive the judge, and
-  // the latter hold the pages that go with `table`.
-  KeyJudge(const GuestSpec& spec, Format format, const Memories& memories, KeyTable::State table,
-           std::vector<Bytes> format3_tokens);
+  // `spec` is the one in force, and `format` is the state's. Both may change. They and `memories`
+  // must outlive the judge, and the latter hold the pages that go with `table`.
+  KeyJudge(const GuestSpec& spec, const Format& format, const Memories& memories,
+           KeyTable::State table);
   KeyJudge(const KeyJudge&) = delete;
-
-  // Also for a state that has just come from a backup, which may be of an earlier format.
-  void raise_format(Format format, VirtualTime now);
 
   // Requires: `input` has a key.
   Key key_of(const ClientInput& input) const;
@@ -48,33 +46,32 @@ class KeyJudge {
   Key as_first_used(const Key& key, const ClientInput& input, const OpenRequests& open,
                     const KeptRequests& kept, VirtualTime now) const;
   Verdict judge(const Attempt& attempt, const OpenRequests& open);
-  // Whether the encoded Input comes from the caller whose Key::credentials are `recorded`.
-  bool is_same_caller(uint64_t recorded, ByteView encoded) const;
+  // Whether it comes from the caller whose Key::credentials are `recorded`.
+  bool is_same_caller(uint64_t recorded, const ClientInput& input) const;
   // Unless the reply frees its key. `encoded` is the same reply.
   void remember(const Key& key, const Response& reply, ByteView encoded, VirtualTime now) {
-    if (!is_freed_by(reply)) table_.remember(key, now, encoded);
+    if (!says_nothing_was_done(reply)) table_.remember(key, now, encoded);
   }
-  bool is_freed_by(const Response& reply) const;
   // Refuses limits under which keys would be forgotten within their lifetime.
   Result<> check_fits(const Revision& next) const;
 
-  // Both learn of a callers' token, and return their cost in instructions.
-  uint64_t on_request(const ClientInput& request, VirtualTime now);
-  uint64_t on_logged_token(const CheckedToken& token, VirtualTime now);
+  // Both learn of a callers' token.
+  void on_request(const ClientInput& request, VirtualTime now);
+  void on_logged_token(const CheckedToken& token, VirtualTime now);
 
   const KeyHasher& hasher() const { return hasher_; }
   KeyTable& table() { return table_; }
   const KeyTable& table() const { return table_; }
-  const Format3Callers& format3() const { return format3_; }
 
  private:
+  Digest name_of(const ClientInput& input) const;
   CallerIdentity caller_of(const ClientInput& input) const;
   uint64_t signatures_in(const ClientInput& input) const;
   bool predates_guest(const Attempt& attempt) const;
   KeyTable::Finding admit(const Attempt& attempt);
 
   const GuestSpec& spec_;
-  Format format_;
+  const Format& format_;
   KeyHasher hasher_;
   KeyTable table_;
   Format3Callers format3_;

@@ -1,12 +1,10 @@
 #include "guest/replica/replica.h"
 
 #include "common/base/codec.h"
-#include "common/base/format_rules.h"
 #include "common/model/caller_identity.h"
 #include "common/spec/replica_memory.h"
 #include "guest/cold/memory_file.h"
 #include "guest/replica/engine.h"
-#include "guest/replica/format3_forecast.h"
 #include "guest/replica/state_export.h"
 
 namespace tercet::replica {
@@ -149,10 +147,17 @@ GuestSpec largest_spec() {
           .key_history = kMaxKeyHistory};
 }
 
-size_t address_space_for(const GuestSpec& spec) {
-  return std::bit_ceil(size_t{spec.memory_mib} << 20) + ReplicaMemory(spec).undo() +
-         KeyTable::memory_for(spec) + KeyHistory::memory_for(spec) + ReplicaMemory(spec).key_index +
-         files::Volume::memory_for(spec.data_mib) + ReplicaMemory(spec).exported_cold_pages();
+Result<> check_runs(ByteView core) {
+  Decoder decoder(core);
+  const auto state = decoder.take<EngineState>();
+  return decoder.ok() ? Engine::check_runs(state) : Result<>();
+}
+
+size_t address_space_for(const GuestSpec& spec, bool is_restored) {
+  const ReplicaMemory memory = is_restored ? ReplicaMemory::at_most(spec) : ReplicaMemory(spec);
+  return std::bit_ceil(size_t{spec.memory_mib} << 20) + memory.undo() + KeyTable::memory_for(spec) +
+         KeyHistory::memory_for(spec) + memory.key_index +
+         files::Volume::memory_for(spec.data_mib) + memory.exported_cold_pages();
 }
 
 Result<std::unique_ptr<Replica::Parts>> Replica::Parts::reserve(const GuestSpec& spec) {
@@ -251,12 +256,6 @@ void Replica::deliver(Index batch, VirtualTime time, SharedBytes inputs) {
   if (prefetcher_.is_survey_due()) survey();
 }
 
-bool Replica::sees_future_inputs() const {
-  const Format format = parts_->engine->format();
-  return format_rules::holds_requests_near_limits(format) &&
-         !format_rules::hides_future_inputs(format);
-}
-
 void Replica::park(Index batch, VirtualTime now, SharedBytes inputs) {
   parts_->idle_core.reset();
   parts_->engine->park(batch, now, std::move(inputs));
@@ -303,6 +302,10 @@ void Replica::change_idly(const std::function<void()>& change) {
 }
 
 Lifecycle Replica::lifecycle() const { return parts_->engine->lifecycle(); }
+
+bool Replica::has_keys_on_disk() const {
+  return parts_->engine && parts_->engine->keys().is_on_disk();
+}
 
 uint64_t Replica::crashes() const { return parts_->engine->crashes(); }
 
@@ -403,12 +406,10 @@ bool Replica::is_settled() const {
   return parts_->engine && !parts_->engine->supervisor().is_busy();
 }
 
-std::optional<Bytes> Replica::export_state(bool consuming, VirtualTime keeps_calls_from,
-                                           ByteView format3_forecast) {
+std::optional<Bytes> Replica::export_state(bool consuming, VirtualTime keeps_calls_from) {
   TERCET_CHECK(is_settled());
-  return write_export(
-      *parts_->engine, parts_->memories, {.consuming = consuming},
-      parts_->engine->export_core(keeps_calls_from, decode<TimerWork::Forecast>(format3_forecast)));
+  return write_export(*parts_->engine, parts_->memories, {.consuming = consuming},
+                      parts_->engine->export_core(keeps_calls_from));
 }
 
 bool Replica::prepare_handover() { return parts_->engine->prepare_handover(); }
@@ -430,19 +431,6 @@ std::vector<RetiredModule> Replica::modules_to_hand_over() const {
 bool Replica::is_about_to_crash() {
   parts_->idle_core.reset();
   return parts_->engine->is_about_to_crash();
-}
-
-std::optional<Bytes> Replica::make_format3_forecast(
-    std::unique_ptr<Replica> trial, const std::function<std::unique_ptr<Replica>()>& another) {
-  if (format_rules::restores_without_seeds(trial->parts_->engine->format())) return Bytes();
-  TimerWork::Forecast forecast = Format3Forecast::make(*trial->parts_->engine);
-  trial.reset();
-  if (Format3Forecast::is_incomplete(forecast)) {
-    trial = another();
-    if (!trial) return std::nullopt;
-    Format3Forecast::complete(forecast, *trial->parts_->engine);
-  }
-  return encode(forecast);
 }
 
 uint64_t Replica::instructions() const { return parts_->engine->instructions(); }

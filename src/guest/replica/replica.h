@@ -39,9 +39,11 @@ bool accepts_connections(const Program& program);
 // runs its first instructions, takes a snapshot and restores that. The guest itself may halt.
 Result<> check_fits(const Program& program, const GuestSpec& spec, ByteView origin = {});
 // About how much a replica reserves. It touches only what it uses.
-size_t address_space_for(const GuestSpec& spec);
+size_t address_space_for(const GuestSpec& spec, bool is_restored);
 // With the most memory, files and keys that any guest may have.
 GuestSpec largest_spec();
+// Refuses the core of a snapshot that only an earlier release can run. A damaged one passes.
+Result<> check_runs(ByteView core);
 
 // What an exported state has of a guest's cold pages. With the second, it names cold_version().
 enum class ColdExport { kPages, kRoot };
@@ -59,8 +61,6 @@ class Replica {
   // Queues a batch, which the guest can take from `time` on. Batches come in order, their times
   // never decrease, and none is earlier than a horizon that was already given to run().
   void deliver(Index batch, VirtualTime time, SharedBytes inputs);
-  // If so, how early it is given a batch may show, so that should be when a prompt host does it.
-  bool sees_future_inputs() const;
   // Keeps a batch that has no time yet. The guest sees nothing of it. `now` is a reached horizon.
   // No snapshot of a format before the third holds it.
   void park(Index batch, VirtualTime now, SharedBytes inputs);
@@ -106,6 +106,7 @@ class Replica {
   Lifecycle lifecycle() const;
   // Those that cost only their request.
   uint64_t crashes() const;
+  bool has_keys_on_disk() const;
   // When it next has something to do, given no more deliveries. Empty if never.
   std::optional<VirtualTime> next_activity() const;
 
@@ -155,12 +156,11 @@ class Replica {
   // `consuming` frees the replica's memory as the export grows, and leaves it of no further use.
   // An open call that was made before `keeps_calls_from` ends as unknown after any restore.
   std::optional<Bytes> export_state(bool consuming = false,
-                                    VirtualTime keeps_calls_from = VirtualTime::min(),
-                                    ByteView format3_forecast = {});
+                                    VirtualTime keeps_calls_from = VirtualTime::min());
   // These two are for an archiver, and leave the replica of no further use. The first runs to the
   // end of an upgrade or of undoing a crash, and is false if that never comes. The second is as
   // export_state(), but of any size, and with an old program that drains and the way back from a
-  // crash. Before format 5, the first gives that program up, and runs through such a crash.
+  // crash.
   bool prepare_handover();
   Bytes export_for_successor(VirtualTime keeps_calls_from, ColdExport cold);
   // What a successor's spec must list, for an old program that drains.
@@ -168,10 +168,6 @@ class Replica {
   // A backup has no way back to before the request that the guest took last. This runs on for a
   // while, to see whether that request crashes it. The replica is of no further use.
   bool is_about_to_crash();
-  // For export_state(). It uses up `trial`, and then perhaps `another` replica in the same state.
-  // Empty if it needs that, and gets null.
-  static std::optional<Bytes> make_format3_forecast(
-      std::unique_ptr<Replica> trial, const std::function<std::unique_ptr<Replica>()>& another);
 
   // All that its clock has counted.
   uint64_t instructions() const;

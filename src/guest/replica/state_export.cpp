@@ -8,7 +8,6 @@
 
 #include "common/base/codec.h"
 #include "common/base/compression.h"
-#include "common/base/format_rules.h"
 #include "common/exchange/large_body.h"
 #include "common/model/format3_checked_key.h"
 #include "common/spec/replica_memory.h"
@@ -96,10 +95,11 @@ struct ExportedUuidsApart {
 // A root of cold pages comes second.
 using ExportedPart =
     std::variant<ExportedPages, std::vector<ExportedKey>, ExportedCore, ExportedRun,
-                 std::vector<Format3Streams::Interrupted>, std::vector<Bytes>, TimerWork, Format,
-                 std::vector<ExportedCall>, ExportedUuids, std::vector<OutboxSender::InFlight>,
-                 ExportedColdPages, cold::PageHash, ColdKeys::State, ExportedSidePages,
-                 ExportedLifecycle, ExportedUuidsApart>;
+                 std::vector<format3::InterruptedCall>, std::vector<Bytes>, format3::TimerWork,
+                 Format, std::vector<ExportedCall>, ExportedUuids,
+                 std::vector<OutboxSender::InFlight>, ExportedColdPages, cold::PageHash,
+                 ColdKeys::State, ExportedSidePages, ExportedLifecycle, ExportedUuidsApart,
+                 ExportedStoredWork>;
 using RunKind = KeyTable::RunKind;
 
 class ExportWriter {
@@ -236,8 +236,20 @@ bool is_valid(const OpenRequests::State& state) {
     if (request.number <= std::exchange(last, request.number)) return false;
     if ((request.key && !is_valid(*request.key)) || !request.repeats.empty()) return false;
   }
-  return last <= state.last_number && state.last_number < kMaxCount &&
-         state.requests.size() <= OpenCalls::kMaxRequests + 1;
+  return last <= state.last_number && state.last_number < kMaxCount;
+}
+
+// Requires: its open calls and requests are valid.
+bool has_valid_stored_work(const ExportedCore& core, const std::vector<uint64_t>& calls) {
+  const auto& [sent, ended, awaiting] = core.stored;
+  const auto is_webhook = [&](const StoredCallSender::Sent& each) {
+    return std::ranges::binary_search(core.webhooks, each.call, {}, &OutboxSender::InFlight::call);
+  };
+  return StoredCallSender::are_valid(sent, ended) && AwaitingRequests::is_valid(awaiting) &&
+         std::ranges::includes(calls, sent, {}, {}, &StoredCallSender::Sent::call) &&
+         std::ranges::none_of(sent, is_webhook) &&
+         std::ranges::includes(core.requests.requests, awaiting, {}, &OpenRequests::Open::number,
+                               &AwaitingRequests::Waiter::request);
 }
 
 // A longer one would have the ids of the first batch of the log.
@@ -276,18 +288,17 @@ size_t room_for_the_core(const GuestSpec& spec) {
 // Otherwise they end as unknown. A fork's are held for review, unless it may make no calls.
 bool takes_over_calls(const GuestSpec& spec) {
   const ArchiveSettings& settings = spec.archive.value;
-  return format_rules::has_archive(spec.format) &&
-         (settings.knows_its_past() ||
-          (settings.restored_as == RestoredAs::kFork && !spec.allowed_calls.empty()));
+  return settings.knows_its_past() ||
+         (settings.restored_as == RestoredAs::kFork && !spec.allowed_calls.empty());
 }
 
 // The time between an export and its restore is a pause like any other. See HeldClock.
-bool has_held_clock(const ExportedCore& core, const GuestSpec& spec) {
+bool has_held_clock(const ExportedCore& core) {
   const auto is_programs = [&](uint64_t call) {
-    return !std::ranges::binary_search(core.webhooks, call, {}, &OutboxSender::InFlight::call);
+    return !std::ranges::binary_search(core.webhooks, call, {}, &OutboxSender::InFlight::call) &&
+           !std::ranges::binary_search(core.stored.sent, call, {}, &StoredCallSender::Sent::call);
   };
-  return HeldClock::stands_until_a_restore(spec.format) &&
-         std::ranges::any_of(core.streams.call_numbers(), is_programs);
+  return std::ranges::any_of(core.streams.call_numbers(), is_programs);
 }
 
 std::optional<ExportedCore> core_of_export(ByteView state, size_t largest = kMaxPartSize) {
@@ -299,7 +310,7 @@ std::optional<ExportedCore> core_of_export(ByteView state, size_t largest = kMax
   return core ? std::optional(std::move(*core)) : std::nullopt;
 }
 
-Result<> check(const ExportedCore& core, bool has_seeds) {
+Result<> check(const ExportedCore& core) {
   constexpr size_t kMaxReasonSize = 1000;
   const std::vector<uint64_t> calls = core.streams.call_numbers();
   if (calls.size() > OpenCalls::kMaxCalls || core.last_call >= kMaxCount ||
@@ -311,12 +322,13 @@ Result<> check(const ExportedCore& core, bool has_seeds) {
   if (!std::ranges::all_of(core.batches, is_valid_batch)) {
     return fail("its waiting inputs are malformed");
   }
-  if (core.streams.waiting.size() != (has_seeds ? count_waiting_requests(core) : 0))
-    return fail("its random streams are malformed");
   // A server may halt as its crash is undone.
   const bool serves_on_after_a_crash = core.crashed != 0 && !core.halt_reason;
-  if (!is_valid(core.requests) ||
-      (core.has_orphans && (core.requests.requests.empty() || serves_on_after_a_crash))) {
+  if (!is_valid(core.requests)) return fail("its open requests are malformed");
+  if (!has_valid_stored_work(core, calls)) return fail("its stored calls are malformed");
+  const size_t programs_requests = core.requests.requests.size() - core.stored.awaiting.size();
+  if (programs_requests > OpenCalls::kMaxRequests + 1 ||
+      (core.has_orphans && (programs_requests == 0 || serves_on_after_a_crash))) {
     return fail("its open requests are malformed");
   }
   if (core.key_seed.size() != sizeof(Secret) || !core.forgotten.is_valid()) {
@@ -376,7 +388,8 @@ class ExportReader {
                   kMaxDataMibInMemory);
     if (numbers.back() >= files::ColdBlocks::kEndPage) TERCET_TRY(check_keys_are_on_disk());
     cold_pages_ += numbers.size();
-    if (cold_pages_ > ReplicaMemory(spec_).cold_pages / kPageSize + cold::ColdPages::kPinnedPages)
+    if (cold_pages_ >
+        ReplicaMemory::at_most(spec_).cold_pages / kPageSize + cold::ColdPages::kPinnedPages)
       return fail("its files are larger than their quota of {} MiB", spec_.data_mib);
     cold::ColdPages& pages = memories_.files->cold();
     for (size_t at = 0; at < numbers.size(); ++at) {
@@ -421,23 +434,11 @@ class ExportReader {
     return {};
   }
 
-  Result<> add(std::vector<Format3Streams::Interrupted> calls) {
-    if (calls.size() > kMaxInterrupted) return fail("its open calls are malformed");
-    interrupted_ = std::move(calls);
-    return {};
-  }
-
   Result<> add(std::vector<Bytes> tokens) {
     if (tokens.size() > kMaxCheckedTokens || !std::ranges::all_of(tokens, CheckedKey::is_token)) {
       return fail("its callers' tokens are malformed");
     }
     checked_tokens_ = std::move(tokens);
-    return {};
-  }
-
-  Result<> add(TimerWork timers) {
-    if (!timers.is_within_limits()) return fail("its timers' work is malformed");
-    timers_ = std::move(timers);
     return {};
   }
 
@@ -468,21 +469,25 @@ class ExportReader {
     return {};
   }
 
+  Result<> add(ExportedStoredWork work) {
+    if (!format_rules::has_stored_calls(spec_.format)) return fail("it needs format 6");
+    stored_ = std::move(work);
+    return {};
+  }
+
   // `size` is that of its part.
-  Result<Bytes> finish(ExportedCore core, size_t size, Format written_in) {
-    TERCET_TRY(check(core, !format_rules::restores_without_seeds(written_in)));
-    TERCET_TRY(check_room(weight_of(core, size)));
-    core.interrupted = std::move(interrupted_);
-    core.checked_tokens = std::move(checked_tokens_);
-    core.timers = std::move(timers_);
-    core.whole_calls = std::move(whole_calls_);
+  Result<Bytes> finish(ExportedCore core, size_t size) {
     core.webhooks = std::move(webhooks_);
+    core.stored = std::move(stored_);
+    TERCET_TRY(check(core));
+    TERCET_TRY(check_room(weight_of(core, size)));
+    core.checked_tokens = std::move(checked_tokens_);
+    core.whole_calls = std::move(whole_calls_);
     core.lifecycle = std::move(lifecycle_);
-    auto process = guest::Process::import_state(core.process, spec_, has_held_clock(core, spec_));
+    auto process = guest::Process::import_state(core.process, spec_, has_held_clock(core));
     TERCET_TRY(process);
     core.process = std::move(*process);
-    if (!keys_.has_room_for_all_admitted() && !is_from_an_archiver(spec_) &&
-        format_rules::keeps_keys_for_their_lifetime(spec_.format))
+    if (!keys_.has_room_for_all_admitted() && !is_from_an_archiver(spec_))
       return fail("it must remember more idempotency keys than its key-history has room for");
     keys_.inherit(core.key_seed, core.forgotten);
     return import_core(std::move(core), keys_.state(), spec_.format);
@@ -501,9 +506,11 @@ class ExportReader {
   }
 
   Result<> check_keys_are_on_disk() const {
-    if (keeps_keys_on_disk(spec_.key_history)) return {};
-    return fail("its keys are kept on disk, so its key-history must be above {}",
-                kMaxKeyHistoryInMemory);
+    const bool grows = format_rules::grows_key_room(spec_.format);
+    if (grows ? may_keep_keys_on_disk(spec_) : starts_with_keys_on_disk(spec_.key_history))
+      return {};
+    return fail("its keys are kept on disk, so its key-history must be at least {}",
+                grows ? GuestSpec::kUsualKeyHistory : kMaxKeyHistoryInMemory + 1);
   }
 
   Result<> check_room_in_memory(const ExportedPages& pages) const {
@@ -527,11 +534,10 @@ class ExportReader {
   const GuestSpec& spec_;
   Memories& memories_;
   KeyTable keys_;
-  std::vector<Format3Streams::Interrupted> interrupted_;
   std::vector<Bytes> checked_tokens_;
-  std::optional<TimerWork> timers_;
   std::vector<ExportedCall> whole_calls_;
   std::vector<OutboxSender::InFlight> webhooks_;
+  ExportedStoredWork stored_;
   std::optional<ExportedLifecycle> lifecycle_;
   size_t blocks_ = 0;
   size_t table_pages_ = 0;
@@ -545,10 +551,8 @@ class ExportReader {
 
 std::optional<Bytes> write_export(Engine& engine, const Memories& memories, ExportOptions options,
                                   ExportedCore core) {
-  // In format 3 a restore takes the state through etcd.
-  const size_t limit = format_rules::keeps_modules_on_hosts(engine.format())
-                           ? ReplicaMemory(engine.supervisor().spec()).largest_export()
-                           : kUsualExportedState;
+  const size_t limit =
+      ReplicaMemory(engine.supervisor().spec(), engine.keys().is_on_disk()).largest_export();
   ExportWriter writer(options.consuming, options.is_bounded ? std::optional(limit) : std::nullopt);
   writer.add(engine.format());
   if (memories.files->has_cold_pages() && options.names_cold_root) {
@@ -564,11 +568,9 @@ std::optional<Bytes> write_export(Engine& engine, const Memories& memories, Expo
                    [&](size_t page) { return may_go_back || volume.is_in_use(page); });
   if (core.lifecycle) writer.add_lifecycle(*core.lifecycle, memories);
   writer.add_keys(engine.keys(), engine.supervisor().process().now());
-  if (!core.interrupted.empty()) writer.add(core.interrupted);
-  if (!core.checked_tokens.empty()) writer.add(core.checked_tokens);
-  if (core.timers) writer.add(*core.timers);
   if (!core.whole_calls.empty()) writer.add(core.whole_calls);
   if (!core.webhooks.empty()) writer.add(core.webhooks);
+  if (!core.stored.empty()) writer.add(core.stored);
   writer.add(std::move(core));
   return std::move(writer).finish();
 }
@@ -578,8 +580,8 @@ Format format_of_export(ByteView state) {
   const Result<Bytes> first = decompress(Decoder(state).take<ByteView>(), kMostForAFormat);
   const std::optional<ExportedPart> part = decode<ExportedPart>(first.value_or(""));
   return part && std::holds_alternative<Format>(*part)
-             ? std::max(std::get<Format>(*part), kOldestFormat)
-             : kOldestFormat;
+             ? std::max(std::get<Format>(*part), kOldestLabel)
+             : kOldestLabel;
 }
 
 cold::PageHash cold_root_of_export(ByteView state) {
@@ -607,8 +609,7 @@ size_t room_lacking_for_export(ByteView state, const GuestSpec& spec) {
     weight = std::max(weight, last);
   }
   const std::optional<ExportedCore> core = core_of_export(state, kMostRoomForTheCore);
-  if (core && check(*core, !format_rules::restores_without_seeds(format_of_export(state))))
-    weight = std::max(weight, weight_of(*core, last));
+  if (core && check(*core)) weight = std::max(weight, weight_of(*core, last));
   if (weight <= room_for_the_core(spec) || weight > kMostRoomForTheCore) return 0;
   return ((weight * kCopiesOfTheCore >> 20) + 1 - ReplicaMemory(spec).total_mib()) << 20;
 }
@@ -639,6 +640,7 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
     const bool is_list = !std::holds_alternative<ExportedCore>(*part) &&
                          !std::holds_alternative<ExportedRun>(*part) &&
                          !std::holds_alternative<ExportedLifecycle>(*part) &&
+                         !std::holds_alternative<ExportedStoredWork>(*part) &&
                          !std::holds_alternative<ExportedUuids>(*part) &&
                          !std::holds_alternative<ExportedUuidsApart>(*part) &&
                          !std::holds_alternative<std::vector<ExportedCall>>(*part);
@@ -668,20 +670,21 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
       TERCET_TRY(reader.add(uuids->keys, RunKind::kUuidsOfFormat4));
     } else if (const auto* apart = std::get_if<ExportedUuidsApart>(&*part)) {
       TERCET_TRY(reader.add(apart->keys, RunKind::kUuids));
-    } else if (auto* calls = std::get_if<std::vector<Format3Streams::Interrupted>>(&*part)) {
-      TERCET_TRY(reader.add(std::move(*calls)));
+    } else if (std::holds_alternative<std::vector<format3::InterruptedCall>>(*part) ||
+               std::holds_alternative<format3::TimerWork>(*part)) {
+      continue;  // A restored guest has new seeds.
     } else if (auto* tokens = std::get_if<std::vector<Bytes>>(&*part)) {
       TERCET_TRY(reader.add(std::move(*tokens)));
-    } else if (auto* timers = std::get_if<TimerWork>(&*part)) {
-      TERCET_TRY(reader.add(std::move(*timers)));
     } else if (auto* whole = std::get_if<std::vector<ExportedCall>>(&*part)) {
       TERCET_TRY(reader.add(std::move(*whole)));
     } else if (auto* webhooks = std::get_if<std::vector<OutboxSender::InFlight>>(&*part)) {
       TERCET_TRY(reader.add(std::move(*webhooks)));
+    } else if (auto* stored = std::get_if<ExportedStoredWork>(&*part)) {
+      TERCET_TRY(reader.add(std::move(*stored)));
     } else if (const auto* format = std::get_if<Format>(&*part)) {
       if (*format > spec.format) return fail("it needs format {}", number_of(*format));
     } else if (frames.at_end()) {
-      return reader.finish(std::get<ExportedCore>(std::move(*part)), size, format_of_export(state));
+      return reader.finish(std::get<ExportedCore>(std::move(*part)), size);
     } else {
       return fail("something follows its last part");
     }

@@ -14,7 +14,6 @@
 
 #include <algorithm>
 
-#include "common/base/format_rules.h"
 #include "common/model/held_span.h"
 #include "guest/process/process.h"
 
@@ -23,10 +22,6 @@ namespace tercet::replica {
 // Each method that returns a bool says whether it has stopped or started the clock.
 class HeldClock {
  public:
-  // No timer of the program can give a webhook up.
-  static constexpr format_rules::Rule ignores_webhooks{Format::kFifth};
-  static constexpr format_rules::Rule stands_until_a_restore{Format::kFifth};
-
   VirtualTime held_until() const { return held_until_; }
   VirtualTime paused_until() const { return pause_ended_.value.value_or(held_until_); }
   // Whether a step at `time` needs the calls below.

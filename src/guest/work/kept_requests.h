@@ -13,7 +13,7 @@
 
 #include "common/exchange/exchange.h"
 #include "guest/keys/key.h"
-#include "guest/work/format3_streams.h"
+#include "guest/work/format3_seeds.h"
 
 namespace tercet::replica {
 
@@ -22,12 +22,12 @@ class KeptRequests {
   struct Kept {
     InputId id = 0;
     std::optional<Key> key;
-    Format3Streams::Stream stream;
+    format3::EventStream unused_stream;
     SharedBytes encoded;
     bool is_answered = false;  // It has had 409, and must get no second reply.
     uint64_t sum = 0;          // Of the rest, for scrub(). It is no part of the state.
 
-    TERCET_FIELDS(id, key, stream, encoded, is_answered)
+    TERCET_FIELDS(id, key, unused_stream, encoded, is_answered)
   };
   struct State {
     std::vector<Kept> requests;

@@ -62,6 +62,11 @@ class OpenCalls {
   bool is_open(uint64_t number) const {
     return std::ranges::binary_search(calls_, number, {}, &Output::id);
   }
+  // Null if it is not open.
+  const Output* open_call(uint64_t number) const {
+    const auto found = std::ranges::lower_bound(calls_, number, {}, &Output::id);
+    return found != calls_.end() && found->id == number ? &*found : nullptr;
+  }
 
   uint64_t last_number() const { return last_number_; }
   size_t count_through(uint64_t number) const {

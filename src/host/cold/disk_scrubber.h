@@ -21,13 +21,15 @@ namespace tercet::host {
 
 class DiskScrubber {
  public:
-  // A round begins this long after the last one began, or when that has ended.
-  static constexpr Duration kPeriod = 15s;
+  // A round begins this long after the last one began, or when that has ended. Damage is to be
+  // mended within a minute, and that may take a new snapshot, which may take 34 s.
+  static constexpr Duration kPeriod = 25s;
   // The log shares the disk, and its syncs must not wait.
   static constexpr uint64_t kBytesPerSecond = 8 << 20;
-  // Large files would keep that up for ever. So a long round yields to a log that is in steady use.
+  // Large files would keep that up for ever. So a long round yields to a log that is in steady use,
+  // down to the pace that docs/formats.md promises.
   static constexpr uint64_t kShortRound = 16 << 20;
-  static constexpr uint64_t kBytesPerSecondBesideALog = 2 << 20;
+  static constexpr uint64_t kBytesPerSecondBesideALog = 4 << 20;
 
   using Done = std::function<void(uint64_t bytes_read, bool is_finished)>;
   // Checks the next part of one file. It is called until it has finished.

@@ -1,7 +1,8 @@
-// A host refuses a disk on which some replica would have to run in format 1 or 2.
+// A host refuses a disk on which some replica would need the engine of an earlier release.
 //
 // Only the state from which a replica starts decides that. A disk that the last release has
-// migrated still has settings of format 2, and may have its entries from before the snapshot.
+// migrated still has settings of earlier formats, and may have their entries from before the
+// snapshot.
 #pragma once
 
 #include <map>

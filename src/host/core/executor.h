@@ -40,16 +40,20 @@ class Executor {
     bool checkpointing = false;  // It needs more slices for that, with a plan or without.
     double unscrubbed = 0;       // What is left of the order's fraction.
     bool memory_corrupt = false;
+    bool has_keys_on_disk = false;
     std::optional<Error> cold_fault;  // All the rest is then void: see Replica::cold_fault().
     std::optional<std::string> missing_module;  // The next order must bring it.
     Delta present;                              // The order's pages, as they are now.
   };
 
+  enum class Start { kFromGenesis, kFromSnapshot };
   Executor(std::unique_ptr<replica::Replica> replica, std::unique_ptr<Stopwatch> stopwatch,
-           size_t pages_at_once = kPagesAtOnce)
+           size_t pages_at_once = kPagesAtOnce, Start start = Start::kFromGenesis)
       : replica_(std::move(replica)),
         stopwatch_(std::move(stopwatch)),
-        pages_at_once_(pages_at_once) {}
+        pages_at_once_(pages_at_once) {
+    if (start == Start::kFromGenesis) hashed_since_genesis_ = 0;
+  }
 
   Slice run(Order order);
   // Frees the replica's memory, which can take long.
@@ -102,6 +106,8 @@ class Executor {
   bool has_run_ = false;                      // Since the last checkpoint began.
   size_t snapshot_size_ = 0;                  // As of then.
   uint64_t instructions_at_snapshot_ = replica_->instructions();
+  // In bytes. Empty once it has a snapshot to start from.
+  std::optional<uint64_t> hashed_since_genesis_;
 };
 
 }  // namespace tercet::host

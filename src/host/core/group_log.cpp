@@ -96,20 +96,28 @@ storage::SharedKey GroupLog::key_of(GuestId guest) const {
   return found == keys_.keys.end() ? nullptr : found->second;
 }
 
+Bytes& GroupLog::begun_block() {
+  if (block_.empty()) block_.resize(storage::kBlockHeaderSize);
+  return block_;
+}
+
 template <class RecordKind, class Record>
 GroupLog::Ticket GroupLog::append(GuestId guest, RecordKind kind, const Record& record) {
   const auto key = keys_.keys.find(guest);
   if (key == keys_.keys.end()) {
-    encode_to(block_, guest, kind, record);
+    encode_to(begun_block(), guest, kind, record);
     return ticket_;
   }
   if (nonce_.empty()) nonce_ = loop_.random_bytes(storage::ReplicaKey::kNonceSize);
   sodium_increment(reinterpret_cast<uint8_t*>(nonce_.data()), nonce_.size());
-  record_.clear();
-  encode_to(record_, kind, record);
-  key->second->encrypt_record(record_, nonce_);
-  encode_to(block_, guest, Kind::kEncrypted, record_);
-  if (record_.capacity() > kMaxKeptBuffer) Bytes().swap(record_);
+  // Its length goes before it, and is known last. That of a busy guest's batch takes three bytes,
+  // so only a short record has to move.
+  constexpr size_t kRoomForLength = 3;
+  encode_to(begun_block(), guest, Kind::kEncrypted);
+  const size_t start = block_.append(kRoomForLength, '\0').size();
+  encode_to(block_, kind, record);
+  key->second->encrypt_record(block_, nonce_, start);
+  block_.replace(start - kRoomForLength, kRoomForLength, encode(block_.size() - start));
   return ticket_;
 }
 
@@ -131,7 +139,7 @@ GroupLog::Ticket GroupLog::write_peers(GuestId guest, const std::vector<Member>&
 
 GroupLog::Ticket GroupLog::write_erasure(GuestId guest) {
   keys_.keys.erase(guest);
-  encode_to(block_, guest, Kind::kErasure);
+  encode_to(begun_block(), guest, Kind::kErasure);
   return ticket_;
 }
 
@@ -152,7 +160,7 @@ void GroupLog::commit(Ticket oldest_needed) {
                     (is_damaged() && segments_.back().segment == damaged_);
   committing_ = true;
   ++syncs_;
-  bytes_written_ += block_.size();
+  bytes_written_ += begun_block().size() - storage::kBlockHeaderSize;
   block_.swap(*committed_);
   block_.clear();
   if (block_.capacity() > kMaxKeptBuffer) block_.shrink_to_fit();
@@ -163,7 +171,7 @@ void GroupLog::commit(Ticket oldest_needed) {
        keys = std::exchange(unstored_keys_, {})]() -> Result<storage::Segment> {
         for (const storage::SharedKey& key : keys) TERCET_TRY(key->store());
         if (aged) log->end_segment();
-        return log->commit(*block);
+        return log->commit_in_place(*block);
       },
       lifetime_.guard([this, first_needed, ticket = ticket_++](Result<storage::Segment> segment) {
         if (!segment) return handler_.on_failure(segment.error());

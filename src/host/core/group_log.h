@@ -80,6 +80,7 @@ class GroupLog {
   uint64_t bytes_written() const { return bytes_written_; }
 
  private:
+  Bytes& begun_block();
   struct SegmentStart {
     storage::Segment segment;
     Ticket first;
@@ -103,10 +104,9 @@ class GroupLog {
   Disk* disk_ = nullptr;
   storage::ReplicaKey::OnDisk keys_;
   std::vector<storage::SharedKey> unstored_keys_;
-  Bytes nonce_;   // Drawn when first needed, and then counted up.
-  Bytes record_;  // The last that was encrypted.
+  Bytes nonce_;  // Drawn when first needed, and then counted up.
 
-  Bytes block_;
+  Bytes block_;  // Empty, or as WriteAheadLog::commit_in_place() takes it.
   std::shared_ptr<Bytes> committed_ = std::make_shared<Bytes>();
   Ticket ticket_ = 1;  // Of `block_`.
   bool committing_ = false;

@@ -146,7 +146,7 @@ class Host {
   void request_poll();
   void request_poll(HostedReplica& hosted);
   void poll_all();
-  RealTime poll_replicas(RealTime now);
+  RealTime poll_replicas(RealTime now, bool frames_gather);
   void poll();
   bool lets_frames_gather(RealTime now);
   void commit();

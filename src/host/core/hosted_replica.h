@@ -59,7 +59,8 @@ class HostedReplica final : private protocol::Follower::Effects {
   void follow(const GuestSpec& spec);
 
   // Reports and runs whatever is due. Returns when it is next to be called, at the latest.
-  std::optional<RealTime> poll(RealTime now);
+  // While `frames_gather`, it is sure to be called again before the log is synced.
+  std::optional<RealTime> poll(RealTime now, bool frames_gather);
   // If not, and poll() asked for no further call, only an event can give it something to do.
   bool awaits_sync() const { return !context_.log.is_durable(last_write_); }
 
@@ -134,6 +135,9 @@ class HostedReplica final : private protocol::Follower::Effects {
   RealTime origin_pages_came_at_;
   Download::Leniency leniency_;
   Download::Hints hints_;
+  // In bytes. Its budget is that of the hints only once its keys are on disk.
+  uint64_t cold_pages_at_first_ = 0;
+  bool has_keys_on_disk_ = false;
   // Until it has a replica again, from its own snapshot or from another host's.
   struct FailedRestore {
     bool is_damaged = false;
@@ -163,6 +167,7 @@ class HostedReplica final : private protocol::Follower::Effects {
   protocol::Work loading_;      // The furthest that its module was seen to have come.
   uint64_t downloaded_ = 0;
   Duration time_run_{};
+  Duration last_plan_took_{};
   const std::unique_ptr<CpuMeter> replay_cpu_ = context_.loop.make_cpu_meter();
   WorkReporter work_reporter_{[this] { return measure_work(); }};
 

@@ -4,7 +4,6 @@
 #include <limits>
 
 #include "common/base/codec.h"
-#include "common/base/format_rules.h"
 #include "common/base/probe.h"
 #include "host/core/disk_format.h"
 
@@ -94,7 +93,7 @@ bool Inventory::accept(const ReplicaConfig& config) {
     TERCET_PROBE("host: etcd is older than a replica");
     return false;
   }
-  if (format_rules::encrypts_at_rest(config.format) && !std::exchange(replica.is_encrypted, true)) {
+  if (!std::exchange(replica.is_encrypted, true)) {
     replica.snapshots->encrypt(log_.encrypt(config.spec.id));
   }
   if (!replica.config || encode(*replica.config) != encode(config)) {

@@ -2,10 +2,17 @@
 
 #include <algorithm>
 
+#include "common/base/hash.h"
 #include "common/base/probe.h"
 #include "protocol/core/frame.h"
 
 namespace tercet::host {
+
+// A machine's hosts start together, and would otherwise all read its disk at once, in every round.
+Duration RotMender::first_wait_of(const HostId& host) {
+  constexpr int kSteps = 64;
+  return DiskScrubber::kPeriod * static_cast<int>(1 + checksum(host.value) % kSteps) / kSteps;
+}
 
 void RotMender::suspect(GuestId guest) {
   if (suspects_.insert(guest).second) scrub_snapshot_now(guest, 0);

@@ -45,6 +45,7 @@ class RotMender {
   uint64_t damage_found() const { return damage_found_; }
 
  private:
+  static Duration first_wait_of(const HostId& host);
   std::vector<DiskScrubber::Step> scrubs();
   void scrub_snapshot(GuestId guest, uint32_t first_slot, storage::SnapshotFile::Look look,
                       std::function<void(const SnapshotStore::Scrubbed&)> done);
@@ -57,7 +58,7 @@ class RotMender {
   const Parts parts_;
   const Handler handler_;
   DiskScrubber scrubber_{parts_.loop, [this] { return scrubs(); },
-                         [this] { return parts_.log.syncs(); }};
+                         [this] { return parts_.log.syncs(); }, first_wait_of(parts_.host)};
   ColdKeeper cold_keeper_{parts_.loop, handler_for_cold_pages()};
   std::set<GuestId> suspects_;  // Whose snapshots are being scrubbed at full speed.
   std::map<std::pair<GuestId, HostId>, PageAsker> askers_;

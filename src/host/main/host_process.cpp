@@ -119,7 +119,7 @@ class HostRole final : public node::NodeRole {
     metrics.counter("tercet_host_modules_compiled_total", "Modules that were given machine code.",
                     compiler_.compiled());
     metrics.counter("tercet_host_compiler_failures_total",
-                    "Modules that could not be, and stay interpreted.", compiler_.failed());
+                    "Modules that failed to compile, and stay interpreted.", compiler_.failed());
     metrics.gauge("tercet_host_cores", "Threads for guest code.", cores_);
     metrics.gauge("tercet_host_reserved_cores", "Cores that its replicas could keep busy.",
                   reserved_cores_);
@@ -257,8 +257,12 @@ class HostRole final : public node::NodeRole {
 }  // namespace
 
 Result<> run_host(const HostProcessOptions& options) {
-  return node::Node::run<HostRole>(options,
-                                   {.role = Role::kHost, .guest_threads = options.threads});
+  // A snapshot's thread mostly sleeps until the log's next gap. A paused guest's copy must not
+  // queue behind a few of those.
+  constexpr unsigned kBulkThreads = 16;
+  return node::Node::run<HostRole>(
+      options,
+      {.role = Role::kHost, .guest_threads = options.threads, .bulk_threads = kBulkThreads});
 }
 
 }  // namespace tercet::host

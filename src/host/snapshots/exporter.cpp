@@ -24,21 +24,18 @@ tl::expected<std::unique_ptr<replica::Replica>, ExportFault> copy_from(
 
 }  // namespace
 
-// The trials and the export each use up a copy of the replica, and only one is there at a time.
+// The trial and the export each use up a copy of the replica, and only one is there at a time.
 Exported export_snapshot(const storage::SnapshotReader& reader, const SharedProgram& program,
                          const GuestSpec& spec) {
   auto trial = copy_from(reader, program, spec);
   if (!trial) return tl::unexpected(trial.error());
   if ((*trial)->is_about_to_crash()) return tl::unexpected(ExportFault::kUnsettled);
   if ((*trial)->cold_fault()) return tl::unexpected(ExportFault::kNotYet);
-  const std::optional<Bytes> forecast = replica::Replica::make_format3_forecast(
-      std::move(*trial), [&] { return copy_from(reader, program, spec).value_or(nullptr); });
-  if (!forecast) return tl::unexpected(ExportFault::kNotYet);
+  trial->reset();
 
   const auto copy = copy_from(reader, program, spec);
   if (!copy) return tl::unexpected(copy.error());
-  std::optional<Bytes> state =
-      (*copy)->export_state(/*consuming=*/true, VirtualTime::min(), *forecast);
+  std::optional<Bytes> state = (*copy)->export_state(/*consuming=*/true, VirtualTime::min());
   if ((*copy)->cold_fault()) return tl::unexpected(ExportFault::kNotYet);
   if (!state) return tl::unexpected(ExportFault::kTooLarge);
   TERCET_PROBE("host: exported a snapshot");

@@ -104,7 +104,8 @@ class SnapshotStore::Import {
  public:
   Import(GuestSpec spec, size_t track) : spec_(std::move(spec)), track_(track) {}
 
-  Imported<> add(Disk& disk, const storage::SharedKey& key, const SharedBytes& part) {
+  Imported<> add(Disk& disk, const storage::SharedKey& key, const SharedBytes& part,
+                 bool is_urgent) {
     if (error_) return tl::unexpected(*error_);
     const std::optional<SharedBytes> piece = joiner_.add(part);
     if (!piece) return {};
@@ -119,6 +120,7 @@ class SnapshotStore::Import {
     if (!is_next(*delta)) return abort(ImportFault::kBadSnapshot, {"a piece is out of order"});
     if (auto fit = restorer_->apply(*delta); !fit)
       return abort(ImportFault::kBadSnapshot, fit.error());
+    writer_->set_urgent(is_urgent);
     if (auto added = writer_->add(*delta); !added) return abort(ImportFault::kDisk, added.error());
     return {};
   }
@@ -372,8 +374,9 @@ std::shared_ptr<SnapshotStore::Import> SnapshotStore::begin_import(const GuestSp
 }
 
 void SnapshotStore::import_part(std::shared_ptr<Import> import, SharedBytes part,
-                                std::function<void(Imported<>)> done) {
-  enqueue([this, import, part] { return import->add(disk_, key_, part); }, std::move(done));
+                                std::function<void(Imported<>)> done, bool is_urgent) {
+  enqueue([this, import, part, is_urgent] { return import->add(disk_, key_, part, is_urgent); },
+          std::move(done));
 }
 
 void SnapshotStore::abandon_import(std::shared_ptr<Import> import) {

@@ -78,7 +78,7 @@ class SnapshotStore : public std::enable_shared_from_this<SnapshotStore> {
   // to its checkpoint. See SnapshotWriter for the track.
   std::shared_ptr<Import> begin_import(const GuestSpec& spec, size_t track);
   void import_part(std::shared_ptr<Import> import, SharedBytes part,
-                   std::function<void(Imported<>)> done);
+                   std::function<void(Imported<>)> done, bool is_urgent = false);
   // Frees what it has built, off the loop. No other call for it may follow.
   void abandon_import(std::shared_ptr<Import> import);
   void finish_import(std::shared_ptr<Import> import, SharedProgram program,

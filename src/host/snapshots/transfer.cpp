@@ -187,7 +187,8 @@ class Download::Attempt {
     download_.snapshots_.import_part(
         import, std::move(message), lifetime.guard([this, size](SnapshotStore::Imported<> added) {
           added ? on_part_imported(size) : download_.on_error(track_, added.error());
-        }));
+        }),
+        download_.share_.is_urgent());
     expect_message();
     const Duration earned =
         std::max(static_cast<int64_t>(size) * per_byte_, 2 * download_.share_.cost_of(size));

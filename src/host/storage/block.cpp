@@ -27,11 +27,18 @@ Number fixed_at(ByteView in, size_t offset) {
 }  // namespace
 
 Chain append_block(Bytes& out, Chain before, ByteView payload) {
+  const size_t start = out.size();
+  out.append(kBlockHeaderSize, '\0').append(payload);
+  return finish_block(std::span(out).subspan(start), before);
+}
+
+Chain finish_block(std::span<char> block, Chain before) {
+  const ByteView payload = ByteView(block.data(), block.size()).substr(kBlockHeaderSize);
   TERCET_CHECK(payload.size() <= std::numeric_limits<uint32_t>::max());
+  const auto size = static_cast<uint32_t>(payload.size());
   const Chain after = checksum(payload, before);
-  append_fixed(out, static_cast<uint32_t>(payload.size()));
-  append_fixed(out, after);
-  out.append(payload);
+  std::memcpy(block.data(), &size, sizeof size);
+  std::memcpy(block.data() + sizeof size, &after, sizeof after);
   return after;
 }
 

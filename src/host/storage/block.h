@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "common/base/bytes.h"
@@ -19,6 +20,8 @@ constexpr size_t kBlockHeaderSize = 12;
 
 // Returns the chain after this block.
 Chain append_block(Bytes& out, Chain before, ByteView payload);
+// The same for a payload that follows kBlockHeaderSize spare bytes, which become its header.
+Chain finish_block(std::span<char> block, Chain before);
 
 // What the block that begins with `header` claims as its size, the header included.
 uint64_t claimed_block_size(ByteView header);

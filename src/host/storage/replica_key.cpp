@@ -145,9 +145,9 @@ Result<> ReplicaKey::destroy() {
   return wipe(disk_, file_name_);
 }
 
-void ReplicaKey::encrypt_record(Bytes& buffer, ByteView nonce) const {
+void ReplicaKey::encrypt_record(Bytes& buffer, ByteView nonce, size_t start) const {
   buffer.resize(buffer.size() + AesGcm::kTagSize);
-  record_cipher_.value().seal(to_nonce(nonce), {}, buffer);
+  record_cipher_.value().seal(to_nonce(nonce), {}, std::span(buffer).subspan(start));
   buffer.append(nonce);
 }
 

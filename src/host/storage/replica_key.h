@@ -47,9 +47,9 @@ class ReplicaKey {
   Result<bool> scrub();
   Result<> destroy();
 
-  // Encrypts `buffer` in place by AES-128-GCM, and appends its tag and `nonce`, which must never
-  // be used again.
-  void encrypt_record(Bytes& buffer, ByteView nonce) const;
+  // Encrypts `buffer` from `start` on, in place, by AES-128-GCM, and appends its tag and `nonce`,
+  // which must never be used again.
+  void encrypt_record(Bytes& buffer, ByteView nonce, size_t start = 0) const;
   // Empty if it was encrypted under another key.
   std::optional<Bytes> decrypt_record(ByteView encrypted) const;
 

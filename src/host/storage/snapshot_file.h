@@ -167,6 +167,7 @@ class SnapshotWriter {
   // What a crash has left of any guest's. Only while there is no writer.
   static Result<> discard_all(Disk& disk);
 
+  void set_urgent(bool is_urgent) { draft_.set_urgent(is_urgent); }
   Result<> add(const Delta& piece);
   PageSum sum() const { return draft_.sum(); }
   Result<std::unique_ptr<SnapshotFile>> finish(const Checkpoint& checkpoint,

@@ -45,6 +45,17 @@ size_t length_of_run(std::span<const StoredPage> pages) {
   return length;
 }
 
+// In slices, so that a commit of the log waits for one at most.
+Result<> write_and_push(File& file, uint64_t offset, ByteView pages) {
+  while (!pages.empty()) {
+    const ByteView slice = take_prefix(pages, 32 * kPageSize);
+    TERCET_TRY(file.write(offset, slice));
+    TERCET_TRY(file.push(offset, slice.size()));
+    offset += slice.size();
+  }
+  return {};
+}
+
 Result<> write_root(const SnapshotLayout& layout) {
   TERCET_TRY(layout.file->write(offset_of(layout.root_slot()), layout.root_page()));
   return layout.file->sync();
@@ -238,7 +249,9 @@ Result<> SnapshotDraft::write(std::span<StoredPage> pages, ByteView content) {
   for (size_t at = 0, length = 0; at < pages.size(); at += length) {
     length = length_of_run(pages.subspan(at));
     const ByteView run = content.substr(at * kPageSize, length * kPageSize);
-    TERCET_TRY(base_->file->trickle(offset_of(pages[at].slot), run));
+    const uint64_t offset = offset_of(pages[at].slot);
+    TERCET_TRY(is_urgent_ ? write_and_push(*base_->file, offset, run)
+                          : base_->file->trickle(offset, run));
   }
   return {};
 }

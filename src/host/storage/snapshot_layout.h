@@ -115,6 +115,8 @@ class SnapshotDraft {
   void keep_clear_of(const SnapshotLayout& layout);
   // The same snapshot as before, in a copy of the file.
   void rebase(SharedLayout base) { base_ = std::move(base); }
+  // While a guest waits for it, its pages do not wait for the gaps between the log's commits.
+  void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
   Result<> add(const Delta& delta);
   PageSum sum() const;
   // Durably makes it the file's snapshot.
@@ -135,6 +137,7 @@ class SnapshotDraft {
   uint32_t next_slot_;          // All before it are taken.
   std::set<uint32_t> freed_;    // But for these.
   std::map<PageId, StoredPage> changed_;
+  bool is_urgent_ = false;
   bool has_own_core_ = false;
   StoredPages core_;
   uint32_t core_size_;

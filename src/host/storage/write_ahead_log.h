@@ -63,6 +63,9 @@ class WriteAheadLog {
 
   // Writes one block of any size and syncs it. After one failure, every commit fails.
   Result<Segment> commit(ByteView block);
+  // The same without a copy, for a block that follows kBlockHeaderSize spare bytes. It changes
+  // them, and may add bytes at both ends.
+  Result<Segment> commit_in_place(Bytes& bytes);
 
   // The next commit begins a segment, however little the current one holds.
   void end_segment() { file_.reset(); }
@@ -78,8 +81,8 @@ class WriteAheadLog {
 
   Result<bool> replay(Segment segment, const Visitor& visit);
   Result<> settle_tail();
-  Result<> begin_segment();
-  Result<> append(ByteView block);
+  Result<> begin_segment(Bytes& preamble);
+  Result<> append(Bytes& bytes);
   Result<> discard_oldest();
 
   Disk& disk_;
@@ -97,7 +100,7 @@ class WriteAheadLog {
   uint64_t end_ = 0;            // Where its next block goes.
   uint64_t written_ = 0;        // Its size. Writing below this changes no metadata.
   Chain chain_ = 0;
-  Bytes buffer_;  // The latest write.
+  Bytes buffer_;  // The last write that was found, or that commit() has made.
 };
 
 }  // namespace tercet::storage

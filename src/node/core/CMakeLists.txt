@@ -7,3 +7,5 @@ tercet_library(
   tercet::platform::etcd
   tercet::platform::trace
 )
+set_source_files_properties(node.cpp PROPERTIES
+  COMPILE_DEFINITIONS TERCET_VERSION="${PROJECT_VERSION}")

@@ -1,4 +1,4 @@
-// A node's credentials, taken up again whenever their files change. See docs/rotation.md.
+// A node's credentials, taken up again whenever their files change. See docs/access.md.
 #pragma once
 
 #include <functional>

@@ -103,6 +103,7 @@ void Node::on_new_credentials(const Result<>& taken) {
   log_.info("took up new credentials");
   router_->set_hashes(credentials_->in_force().hashes);
   if (links_) links_->review_all();
+  if (links_ && side_loop_) side_loop_->set_tls(*credentials_->in_force().for_links);
 }
 
 void Node::follow_revocations() {
@@ -114,6 +115,7 @@ void Node::follow_revocations() {
     if (nodes.contains(options_.id)) {
       return give_up({options_.id + " is revoked for good: make a node with another id"});
     }
+    if (links_ && side_loop_) side_loop_->set_revoked(nodes);
     if (links_) links_->set_revoked(std::move(nodes));
     if (const Task task = std::exchange(awaits_revoked_, nullptr)) task();
   });
@@ -222,7 +224,14 @@ void Node::describe(cluster::NodeRecord& record) const {
             .machine = options_.machine,
             .pid = ::getpid(),
             .admin = admin_url_,
-            .zone = options_.zone};
+            .zone = options_.zone,
+            .release = TERCET_VERSION};
+}
+
+SideLoop& Node::side_loop() {
+  const net::Tls* tls = uses_tls() ? credentials_->in_force().for_links.get() : nullptr;
+  if (!side_loop_) side_loop_ = std::make_unique<SideLoop>(options_.id, tls);
+  return *side_loop_;
 }
 
 cluster::Context Node::context() {

@@ -17,6 +17,7 @@
 #include "node/core/metrics.h"
 #include "node/core/options.h"
 #include "node/core/router.h"
+#include "node/core/side_loop.h"
 #include "platform/faults/faults.h"
 #include "platform/http/server.h"
 #include "platform/loop/event_loop.h"
@@ -86,6 +87,8 @@ class Node {
   net::EventLoop& loop() { return loop_; }
   net::Faults* faults() { return faults_.get(); }
   Network& network() { return *network_; }
+  // Made on the first call, which must come before the node serves.
+  SideLoop& side_loop();
   cluster::Context context();
   Router& router() { return *router_; }
 
@@ -122,6 +125,7 @@ class Node {
   std::shared_ptr<net::Tls> client_tls_;
   std::unique_ptr<net::Faults> faults_;
   std::unique_ptr<net::TcpNetwork> network_;
+  std::unique_ptr<SideLoop> side_loop_;
   std::unique_ptr<Store> store_;  // A host has the next two in its place.
   std::optional<net::TcpNetwork> proxy_network_;
   std::unique_ptr<cluster::RemoteStore> remote_store_;

@@ -21,8 +21,8 @@ constexpr Duration kWaitForReaders = 50ms;
 
 }  // namespace
 
-FileReaper::FileReaper(const Descriptor& folder)
-    : folder_(::openat(folder.get(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {}
+FileReaper::FileReaper(const Descriptor& folder, LogGaps& gaps)
+    : folder_(::openat(folder.get(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC)), gaps_(gaps) {}
 
 FileReaper::~FileReaper() {
   {
@@ -65,6 +65,7 @@ bool FileReaper::reap(const Descriptor& file, bool hurries) {
   struct stat status;
   if (hurries || ::fsync(folder_.get()) != 0 || ::fstat(file.get(), &status) != 0) return true;
   for (off_t size = status.st_size - kSlice; size > 0; size -= kSlice) {
+    gaps_.await_gap();
     const RealTime began = real_now();
     if (::ftruncate(file.get(), size) != 0 || !rest(kRestPerWork * (real_now() - began))) break;
   }

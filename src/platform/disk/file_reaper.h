@@ -16,13 +16,15 @@
 #include <thread>
 
 #include "common/base/time.h"
+#include "platform/disk/log_gaps.h"
 #include "platform/os/descriptor.h"
 
 namespace tercet::net {
 
 class FileReaper {
  public:
-  explicit FileReaper(const Descriptor& folder);
+  // `gaps` must outlive it.
+  FileReaper(const Descriptor& folder, LogGaps& gaps);
   ~FileReaper();
 
   // The file has just lost its name. Any thread may call.
@@ -38,6 +40,7 @@ class FileReaper {
   // Its own opening of the folder. The kernel tells each opening of a failed write only once, so a
   // sync through the disk's could swallow the error that Disk::sync_names() must report.
   const Descriptor folder_;
+  LogGaps& gaps_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<Descriptor> files_;

@@ -120,9 +120,11 @@ std::string transaction_request(const Store::Transaction& transaction) {
                      fmt::join(operations, ","));
 }
 
+// etcd 3.4 silently drops a deletion if a watch starts just at the compacted revision (its issue
+// 18089). So the watch starts one revision early, and the caller discards what it has already.
 std::string watch_request(const std::string& prefix, Store::Revision after) {
   return fmt::format(R"({{"create_request":{{{},"start_revision":"{}"}}}})",
-                     key_range(prefix, prefix), after + 1);
+                     key_range(prefix, prefix), std::max<Store::Revision>(after, 1));
 }
 
 Result<RangePage> parse_range(ByteView text) {

@@ -9,14 +9,16 @@ namespace tercet::etcd {
 
 class Watches::Watch final : public Store::Watch {
  public:
-  Watch(Watches& owner, const std::string& request, Store::WatchHandler handler)
+  Watch(Watches& owner, const std::string& prefix, Store::Revision after,
+        Store::WatchHandler handler)
       : member(owner.members_.current()),
         opened(owner.loop_.now()),
         owner_(owner),
+        after_(after),
         handler_(std::make_shared<const Store::WatchHandler>(std::move(handler))),
         place_(owner.live_.insert(owner.live_.end(), this)),
         breaker_(owner.loop_.make_timer([this] { fail_over(); })),
-        stream_(owner.members_.stream(member, "/v3/watch", request,
+        stream_(owner.members_.stream(member, "/v3/watch", watch_request(prefix, after),
                                       {.on_body = [this](ByteView piece) { read(piece); },
                                        .on_end = [this](const Result<>&) { fail_over(); }})) {
     // etcd's first line says that the watch was created.
@@ -44,6 +46,7 @@ class Watches::Watch final : public Store::Watch {
       breaker_->cancel();
       auto items = parse_watch_line(std::exchange(line_, {}).append(piece.substr(0, end)));
       if (!items) return fail_over();
+      std::erase_if(*items, [&](const Store::Item& item) { return item.modified <= after_; });
       if (!items->empty()) handler->on_changes(std::move(*items));
       if (alive.expired()) return;
     }
@@ -59,6 +62,7 @@ class Watches::Watch final : public Store::Watch {
   }
 
   Watches& owner_;
+  const Store::Revision after_;
   std::shared_ptr<const Store::WatchHandler> handler_;  // To outlive a call that destroys this.
   std::list<Watch*>::iterator place_;
   std::unique_ptr<Timer> breaker_;
@@ -77,7 +81,7 @@ Watches::Watches(Loop& loop, Members& members, const EtcdOptions& options)
 std::unique_ptr<Store::Watch> Watches::open(const std::string& prefix, Store::Revision after,
                                             Store::WatchHandler handler) {
   if (live_.empty()) probe_timer_->set(loop_.now() + probe_interval_);
-  return std::make_unique<Watch>(*this, watch_request(prefix, after), std::move(handler));
+  return std::make_unique<Watch>(*this, prefix, after, std::move(handler));
 }
 
 void Watches::probe() {

@@ -11,9 +11,7 @@ target_compile_definitions(llhttp PUBLIC LLHTTP_STRICT_MODE=1)
 tercet_library(
   absl::strings
   llhttp
-  PkgConfig::brotli
   PkgConfig::nghttp2
-  PkgConfig::zlib
   tercet::common::exchange
   tercet::platform::net
 )

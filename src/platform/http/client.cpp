@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "common/exchange/large_body.h"
 #include "platform/http/client_connection.h"
 #include "platform/http/connection_pool.h"
 #include "platform/streams/tcp_stream.h"
@@ -115,6 +116,12 @@ Client::Client(net::EventLoop& loop, Options options)
     : parts_(std::make_unique<Parts>(loop, std::move(options))) {}
 
 Client::~Client() = default;
+
+std::pair<size_t, size_t> Client::next_room(size_t room) {
+  constexpr size_t kFirstRoom = 128 << 10;
+  const size_t wanted = room < kFirstRoom ? kFirstRoom : room < kMaxBody ? kMaxBody : kMaxLargeBody;
+  return {wanted, wanted < kMaxLargeBody ? wanted + 2 * kMaxHeaders : SIZE_MAX};
+}
 
 void Client::send(const Request& request, Duration timeout, Done done, OnLarge on_large,
                   Reuse reuse, MoreTime more_time) {

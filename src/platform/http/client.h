@@ -47,9 +47,10 @@ class Client {
     size_t body = 64 << 20;  // A longer response fails.
     Duration idle = 30s;     // An unused connection is closed after this long.
     // For servers that are not ours: responses are taken as tidy_head() describes, and one that
-    // fails after its head is given as a cut_response().
+    // fails after its head is given as a cut_response(). A request that has never left ends as an
+    // unsent_call().
     bool is_lenient = false;
-    RunningClock* clock = nullptr;  // If not null, timeouts of HTTP/1.1 run on this.
+    RunningClock* clock = nullptr;  // If not null, timeouts run on this.
     // For send() alone. If null, it speaks HTTP/1.1.
     const ClientProtocol* protocol = nullptr;
 
@@ -57,7 +58,7 @@ class Client {
     std::string peer;  // What `faults` knows the servers as.
     net::Priority priority = net::Priority::kOrdinary;
     std::optional<net::Party> party;  // Of its sockets, in place of the priority's.
-    // If not null, it counts the connections of HTTP/1.1 for send(). Clients may share it.
+    // If not null, it counts the connections for send(). Clients may share it.
     size_t* connection_count = nullptr;
     // If not null, it makes each connection, below any TLS.
     std::function<std::unique_ptr<net::Stream>(const net::Origin&)> dial;
@@ -72,6 +73,9 @@ class Client {
   // and then kMaxLargeBody.
   using OnLarge = std::function<void(size_t bytes, Task read_on)>;
   static constexpr size_t kLargeResponse = 16 << 10;
+
+  // What OnLarge asks for once a response has passed `room`, and the room that it has after that.
+  static std::pair<size_t, size_t> next_room(size_t room);
 
   // Asked when a response that has begun is about to time out: how much longer it may take.
   using MoreTime = std::function<Duration()>;
@@ -104,7 +108,7 @@ class Client {
 
   // Copies `request`, whose target is a whole URL, and adds Content-Length to it, and Host unless
   // that is its first header. Calls `done` exactly once, within `timeout` unless the options excuse
-  // waiting. The last three are not for HTTP/2.
+  // waiting. HTTP/2 ignores `reuse`, and takes `on_large` only if it is lenient.
   void send(const Request& request, Duration timeout, Done done, OnLarge on_large = {},
             Reuse reuse = Reuse::kAnyConnection, MoreTime more_time = {});
 

@@ -25,6 +25,8 @@ class ClientConnection : private net::Stream::Reader {
   bool has_unread() const {
     return !stream_ || stream_->has_unread() || !parser_->is_between_messages();
   }
+  // As the Stream's, also after a failure.
+  bool has_never_opened() const { return stream_ ? stream_->has_never_opened() : failed_to_open_; }
 
  protected:
   // What had to wait, for the connection to open or for room, has now been written.
@@ -52,6 +54,7 @@ class ClientConnection : private net::Stream::Reader {
 
   std::unique_ptr<net::Stream> stream_;
   const std::shared_ptr<Parser> parser_;  // It owns the response, so each delivery shares it.
+  bool failed_to_open_ = false;
   Lifetime lifetime_;
 };
 

@@ -44,6 +44,7 @@ class Connection {
 
   std::list<std::shared_ptr<Connection>>::iterator place;  // The owner's to use.
   net::ClientSource source = net::ClientSource::kUnknown;
+  std::string client_ip;
 };
 
 // What a connection needs of its server.

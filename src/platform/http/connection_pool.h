@@ -54,7 +54,7 @@ class ConnectionPool final : public OriginPool {
   void learn_idle_limit(Duration closed_after);
   void serve_waiting();
   void start_timeout(Calls::iterator call);
-  Result<Response> failure_of(const Call& call, ByteView why) const;
+  Result<Response> failure_of(const Call& call, ByteView why, bool may_have_left) const;
   void time_out(Calls::iterator call);
   void time_out_waiting();
 

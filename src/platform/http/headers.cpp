@@ -1,32 +1,21 @@
 #include "platform/http/headers.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <fmt/chrono.h>
 #include <llhttp.h>
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <ctime>
 
+#include "common/exchange/header_lines.h"
 #include "platform/http/text.h"
 
 namespace tercet::http {
 namespace {
 
-constexpr ByteView kHopByHop[] = {"connection",
-                                  "content-length",
-                                  "expect",
-                                  "keep-alive",
-                                  "proxy-authenticate",
-                                  "proxy-authorization",
-                                  "proxy-connection",
-                                  "te",
-                                  "trailer",
-                                  "transfer-encoding",
-                                  "upgrade"};
-
-ByteView trim(ByteView text) {
+inline ByteView trim(ByteView text) {
   const auto is_blank = [](char letter) { return letter == ' ' || letter == '\t'; };
   while (!text.empty() && is_blank(text.front())) text.remove_prefix(1);
   while (!text.empty() && is_blank(text.back())) text.remove_suffix(1);
@@ -34,33 +23,52 @@ ByteView trim(ByteView text) {
 }
 
 // Takes everything up to `separator` off `text`, and the separator too.
-ByteView take_until(ByteView& text, char separator) {
-  const ByteView part = text.substr(0, text.find(separator));
+inline ByteView take_until(ByteView& text, char separator) {
+  const ByteView part(text.data(), std::min(text.find(separator), text.size()));
   text.remove_prefix(std::min(part.size() + 1, text.size()));
   return part;
 }
 
-bool equal_in_any_case(ByteView left, ByteView right) {
-  return left.size() == right.size() &&
-         absl::EqualsIgnoreCase({left.data(), left.size()}, {right.data(), right.size()});
+constexpr std::array<bool, 256> kIsOfToken = [] {
+  std::array<bool, 256> table{};
+  for (const char letter : ByteView("!#$%&'*+-.^_`|~0123456789")) table[letter] = true;
+  for (char letter = 'a'; letter <= 'z'; ++letter) table[letter] = table[letter - 'a' + 'A'] = true;
+  return table;
+}();
+
+// Whether any of eight letters is below the space, or is the one for deletion.
+bool has_control(const char* letters) {
+  constexpr uint64_t kEach = 0x0101'0101'0101'0101;
+  const auto has_below = [](uint64_t word, uint64_t limit) {
+    return ((word - limit * kEach) & ~word & 0x80 * kEach) != 0;
+  };
+  uint64_t word;
+  std::memcpy(&word, letters, sizeof word);
+  return has_below(word, ' ') || has_below(word ^ 0x7f * kEach, 1);
 }
 
-// It does not stop early, so that the compiler can take many letters at once.
 bool is_field_value(ByteView value) {
-  unsigned char bad = 0;
-  for (const unsigned char letter : value) {
-    bad |= ((letter < ' ') & (letter != '\t')) | (letter == 0x7f);
-  }
-  return !bad;
+  while (value.size() >= sizeof(uint64_t) && !has_control(value.data()))
+    value.remove_prefix(sizeof(uint64_t));
+  return std::ranges::none_of(value, [](unsigned char letter) {
+    return (letter < ' ' && letter != '\t') || letter == 0x7f;
+  });
 }
 
 bool is_hop_by_hop(const Header& header) {
-  return std::ranges::any_of(kHopByHop, [&](ByteView name) { return header.is(name); });
+  return header.is("connection") || header.is("content-length") || header.is("expect") ||
+         header.is("keep-alive") || header.is("proxy-authenticate") ||
+         header.is("proxy-authorization") || header.is("proxy-connection") || header.is("te") ||
+         header.is("trailer") || header.is("transfer-encoding") || header.is("upgrade");
 }
 
 }  // namespace
 
-bool Header::is(ByteView other_name) const { return equal_in_any_case(name, other_name); }
+bool equal_in_any_case(ByteView left, ByteView right) {
+  return left.size() == right.size() &&
+         (left.empty() || header_lines::lower(left.back()) == header_lines::lower(right.back())) &&
+         (left == right || header_lines::is_named(left, right));
+}
 
 std::optional<Header> take_header(ByteView& headers) {
   if (headers.empty()) return std::nullopt;
@@ -89,17 +97,18 @@ bool lists_token(ByteView value, ByteView token) {
   return false;
 }
 
+std::optional<ByteView> bearer_token_in(ByteView authorization) {
+  if (!equal_in_any_case(take_until(authorization, ' '), "bearer")) return std::nullopt;
+  return trim(authorization);
+}
+
 std::optional<ByteView> bearer_token(ByteView headers) {
-  ByteView value = find_header(headers, "authorization").value_or("");
-  if (!equal_in_any_case(take_until(value, ' '), "bearer")) return std::nullopt;
-  return trim(value);
+  return bearer_token_in(find_header(headers, "authorization").value_or(""));
 }
 
 bool is_token(ByteView text) {
-  return !text.empty() && std::ranges::all_of(text, [](char letter) {
-    return absl::ascii_isalnum(letter) || letter == '-' ||
-           ByteView("!#$%&'*+.^_`|~").find(letter) != ByteView::npos;
-  });
+  return !text.empty() &&
+         std::ranges::all_of(text, [](unsigned char letter) { return kIsOfToken[letter]; });
 }
 
 void append_end_to_end(Bytes& out, ByteView headers, bool (*also_drop)(const Header&)) {
@@ -121,14 +130,14 @@ void append_end_to_end(Bytes& out, ByteView headers, bool (*also_drop)(const Hea
   }
 }
 
-ByteView date_line() {
+ByteView date_text() {
   thread_local std::time_t second = 0;
-  thread_local std::string line;
+  thread_local std::string text;
   if (const std::time_t now = std::time(nullptr); now != second) {
     second = now;
-    line = fmt::format("Date: {:%a, %d %b %Y %H:%M:%S} GMT\r\n", fmt::gmtime(now));
+    text = fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(now));
   }
-  return line;
+  return text;
 }
 
 ByteView reason_phrase(uint16_t status) {

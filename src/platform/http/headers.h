@@ -8,11 +8,16 @@
 
 namespace tercet::http {
 
+bool equal_in_any_case(ByteView left, ByteView right);
+
 struct Header {
   ByteView name;
   ByteView value;  // Without the blanks around it.
 
-  bool is(ByteView other_name) const;
+  // Each line is compared with many names, and nearly all have another length.
+  bool is(ByteView other_name) const {
+    return name.size() == other_name.size() && equal_in_any_case(name, other_name);
+  }
 };
 
 // Takes the first line off `headers`. Empty at their end.
@@ -25,6 +30,8 @@ void append_header(Bytes& headers, ByteView name, ByteView value);
 bool lists_token(ByteView value, ByteView token);
 // The token of "Authorization: Bearer TOKEN".
 std::optional<ByteView> bearer_token(ByteView headers);
+// The same, from that header's value.
+std::optional<ByteView> bearer_token_in(ByteView authorization);
 
 bool is_token(ByteView text);
 
@@ -39,7 +46,7 @@ inline bool can_have_body(uint16_t status) { return status != 204 && status != 3
 inline bool has_length(uint16_t status, ByteView body, bool is_for_head) {
   return can_have_body(status) && !(is_for_head && body.empty());
 }
-// "Date: ...\r\n", for now.
-ByteView date_line();
+// The value of a Date header, for now.
+ByteView date_text();
 
 }  // namespace tercet::http

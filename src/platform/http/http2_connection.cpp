@@ -1,5 +1,6 @@
 #include "platform/http/http2_connection.h"
 
+#include "common/base/check.h"
 #include "platform/http/text.h"
 #include "platform/streams/shared_buffer.h"
 #include "platform/streams/sliced_stream.h"
@@ -18,6 +19,27 @@ thread_local net::SharedBuffer frames;
 
 }  // namespace
 
+thread_local decltype(Http2Connection::spare_requests) Http2Connection::spare_requests;
+thread_local decltype(Http2Connection::spare_exchanges) Http2Connection::spare_exchanges;
+
+void Http2Connection::Incoming::clear() {
+  request.clear();
+  arrived = RealTime::min();
+  paced = {};
+  turn.reset();
+  owes_continue = is_merged = is_changed = false;
+}
+
+void Http2Connection::Exchange::clear() {
+  constexpr size_t kUsualReply = 256;
+  stage = Stage::kReading;
+  head_only = is_whole = is_cancelled = false;
+  on_turn_wasted = nullptr;
+  clear_buffer(reply, kUsualReply);
+  shared_reply = {};
+  unsent = {};
+}
+
 Http2Connection::Http2Connection(Loop& loop, ConnectionOwner& owner, const Limits& limits,
                                  uint64_t number, std::unique_ptr<net::Stream> stream)
     : loop_(loop),
@@ -26,7 +48,8 @@ Http2Connection::Http2Connection(Loop& loop, ConnectionOwner& owner, const Limit
       stream_(std::move(stream)),
       session_(Http2Session::Side::kServer, *this, limits.pipeline, kBombFactor * limits.head),
       allowance_(loop.now()),
-      arrival_{number, RealTime::min(), true},
+      arrival_{
+          .connection = number, .time = RealTime::min(), .merged = true, .opens_connection = true},
       waiting_since_(loop.now()),
       stall_(waiting_since_) {
   stream_->start(*this);
@@ -36,28 +59,63 @@ void Http2Connection::join(net::Party party) {
   if (stream_) stream_->join(party);
 }
 
-Http2Connection::Exchange* Http2Connection::find(StreamId stream) {
-  const auto found = exchanges_.find(stream);
-  return found == exchanges_.end() ? nullptr : &found->second;
+// Streams mostly end in the order in which they began, so their ids have no gaps.
+Http2Connection::Exchanges::const_iterator Http2Connection::place_of(StreamId stream) const {
+  if (exchanges_.empty()) return exchanges_.end();
+  const auto guess =
+      exchanges_.begin() +
+      std::clamp<ptrdiff_t>((stream - exchanges_.front().id) / 2, 0, std::ssize(exchanges_) - 1);
+  if (guess->id == stream) return guess;
+  const auto found = std::ranges::lower_bound(exchanges_, stream, {}, &OpenStream::id);
+  return found != exchanges_.end() && found->id == stream ? found : exchanges_.end();
+}
+
+// nghttp2 tells of one stream many times in a row.
+Http2Connection::Exchange* Http2Connection::find(StreamId stream) const {
+  if (stream != last_found_.first) {
+    const auto place = place_of(stream);
+    last_found_ = {stream, place == exchanges_.end() ? nullptr : place->exchange.get()};
+  }
+  return last_found_.second;
+}
+
+Http2Connection::Exchange* Http2Connection::find_incoming(StreamId stream) const {
+  Exchange* exchange = find(stream);
+  return exchange && exchange->incoming ? exchange : nullptr;
 }
 
 bool Http2Connection::has_ended(uint64_t number) const {
-  const auto found = exchanges_.find(static_cast<StreamId>(number));
-  return client_ended_ || is_finished() || found == exchanges_.end() || found->second.is_cancelled;
+  const Exchange* exchange = find(static_cast<StreamId>(number));
+  return client_ended_ || is_finished() || !exchange || exchange->is_cancelled;
 }
 
 void Http2Connection::change_request(Exchange& exchange, auto change) {
-  request_bytes_ -= exchange.request.buffered();
-  change(exchange.request);
-  request_bytes_ += exchange.request.buffered();
+  Http2Request& request = exchange.incoming->request;
+  request_bytes_ -= request.buffered();
+  change(request);
+  request_bytes_ += request.buffered();
+}
+
+void Http2Connection::note_change(StreamId stream, Exchange& exchange) {
+  if (!std::exchange(exchange.incoming->is_changed, true)) changed_.push_back(stream);
+}
+
+void Http2Connection::let_go_of_request(Exchange& exchange) {
+  if (!exchange.incoming) return;
+  request_bytes_ -= exchange.incoming->request.buffered();
+  spare_requests.give_back(std::move(exchange.incoming));
 }
 
 void Http2Connection::erase(StreamId stream) {
-  const auto node = exchanges_.extract(stream);
-  if (node.mapped().on_turn_wasted) node.mapped().on_turn_wasted();
-  request_bytes_ -= node.mapped().request.buffered();
-  reply_bytes_ -= node.mapped().reply.size() + node.mapped().shared_reply.size();
-  changed_.erase(stream);
+  const auto place = exchanges_.begin() + (place_of(stream) - exchanges_.cbegin());
+  TERCET_CHECK(place != exchanges_.end());
+  std::unique_ptr<Exchange> exchange = std::move(place->exchange);
+  exchanges_.erase(place);
+  last_found_ = {};
+  if (exchange->on_turn_wasted) exchange->on_turn_wasted();
+  let_go_of_request(*exchange);
+  reply_bytes_ -= exchange->reply.size() + exchange->shared_reply.size();
+  spare_exchanges.give_back(std::move(exchange));
   if (exchanges_.empty()) waiting_since_ = loop_.now();
 }
 
@@ -66,7 +124,8 @@ void Http2Connection::erase(StreamId stream) {
 void Http2Connection::on_bytes(ByteView bytes) {
   if (is_finished()) return;
   const auto self = shared_from_this();
-  allowance_.refill(loop_.now());
+  now_ = loop_.now();
+  allowance_.refill(now_);
   unaccounted_ += std::ssize(bytes);
   const bool understood = session_.receive(bytes);
   just_ended_ = 0;
@@ -105,7 +164,8 @@ void Http2Connection::on_end() {
 }
 
 bool Http2Connection::on_frame_begun(size_t size) {
-  if (Exchange* ahead = find(std::exchange(just_ended_, 0))) ahead->is_merged = true;
+  if (Exchange* ahead = just_ended_ != 0 ? find_incoming(std::exchange(just_ended_, 0)) : nullptr)
+    ahead->incoming->is_merged = true;
   unaccounted_ -= static_cast<int64_t>(size);
   return allowance_.take_frame();
 }
@@ -115,42 +175,48 @@ void Http2Connection::on_request_begun(StreamId stream) {
     return session_.reset(stream, Http2Error::kRefusedStream);
   }
   had_request_ = true;
-  waiting_since_ = loop_.now();
-  exchanges_.try_emplace(stream, limits_, waiting_since_);
+  waiting_since_ = now_;
+  TERCET_CHECK(exchanges_.empty() || exchanges_.back().id < stream);  // nghttp2 sees to that.
+  Exchange& exchange =
+      *exchanges_.emplace_back(OpenStream{stream, spare_exchanges.take()}).exchange;
+  last_found_ = {stream, &exchange};
+  exchange.since = now_;
+  exchange.incoming = spare_requests.take();
+  request_bytes_ += exchange.incoming->request.buffered();
 }
 
 bool Http2Connection::on_field(StreamId stream, const Header& field) {
-  Exchange* exchange = find(stream);
+  Exchange* exchange = find_incoming(stream);
   if (!exchange) return allowance_.take_waste(field.name.size() + field.value.size());
+  Incoming& incoming = *exchange->incoming;
   if (field.name == ":method") exchange->head_only = field.value == "HEAD";
-  if (field.name == "expect") exchange->owes_continue = lists_token(field.value, "100-continue");
-  change_request(*exchange, [&](Http2Request& request) { request.add_field(field); });
-  const size_t size = exchange->request.head_size();
-  return size <= kBombFactor * limits_.head || allowance_.forfeit();
+  if (field.name == "expect") incoming.owes_continue = lists_token(field.value, "100-continue");
+  change_request(*exchange, [&](Http2Request& request) { request.add_field(field, limits_); });
+  return incoming.request.head_size() <= kBombFactor * limits_.head || allowance_.forfeit();
 }
 
 void Http2Connection::on_fields_ended(StreamId stream) {
-  Exchange* exchange = find(stream);
+  Exchange* exchange = find_incoming(stream);
   if (!exchange) return;
-  change_request(*exchange, [](Http2Request& request) { request.end_head(); });
-  changed_.insert(stream);
+  change_request(*exchange, [&](Http2Request& request) { request.end_head(limits_); });
+  note_change(stream, *exchange);
 }
 
 void Http2Connection::on_data(StreamId stream, ByteView bytes) {
-  Exchange* exchange = find(stream);
+  Exchange* exchange = find_incoming(stream);
   if (!exchange) return;
   allowance_.note_upload(bytes.size());
-  change_request(*exchange, [&](Http2Request& request) { request.add_to_body(bytes); });
-  changed_.insert(stream);
+  change_request(*exchange, [&](Http2Request& request) { request.add_to_body(bytes, limits_); });
+  note_change(stream, *exchange);
 }
 
 void Http2Connection::on_message_ended(StreamId stream) {
-  Exchange* exchange = find(stream);
+  Exchange* exchange = find_incoming(stream);
   if (!exchange) return;
   exchange->is_whole = true;
   just_ended_ = stream;
-  exchange->arrived = std::max(exchange->arrived, loop_.received_at());
-  changed_.insert(stream);
+  exchange->incoming->arrived = std::max(exchange->incoming->arrived, loop_.received_at());
+  note_change(stream, *exchange);
 }
 
 void Http2Connection::on_stream_closed(StreamId stream, Http2Error) {
@@ -161,17 +227,18 @@ void Http2Connection::on_stream_closed(StreamId stream, Http2Error) {
     return;
   }
   // A few bytes can stand for a long head, which was then unpacked for nothing.
-  if (exchange->stage == Stage::kReading && exchange->request.head_size() > Server::kUnpacedBytes) {
-    allowance_.take_waste(exchange->request.head_size());
-  }
+  const size_t unpacked =
+      exchange->stage == Stage::kReading ? exchange->incoming->request.head_size() : 0;
+  if (unpacked > Server::kUnpacedBytes) allowance_.take_waste(unpacked);
   erase(stream);
 }
 
 // Requests.
 
 bool Http2Connection::attend_to(StreamId stream, Exchange& exchange) {
-  if (exchange.stage != Stage::kReading || !exchange.request.has_head()) return true;
-  if (const auto& fault = exchange.request.fault()) {
+  Incoming& incoming = *exchange.incoming;
+  if (exchange.stage != Stage::kReading || !incoming.request.has_head()) return true;
+  if (const auto& fault = incoming.request.fault()) {
     owner_.note_malformed();
     refuse(stream, exchange, *fault);
     return true;
@@ -179,48 +246,50 @@ bool Http2Connection::attend_to(StreamId stream, Exchange& exchange) {
   if (!has_its_turn(stream, exchange)) return true;
   if (!exchange.is_whole) {
     holds_output_ = false;
-    if (std::exchange(exchange.owes_continue, false)) session_.send_continue(stream);
+    if (std::exchange(incoming.owes_continue, false)) session_.send_continue(stream);
     session_.grant(
-        stream, std::max(exchange.request.stated_bytes_to_come(), Http2Session::kUsualWindow / 2));
+        stream, std::max(incoming.request.stated_bytes_to_come(), Http2Session::kUsualWindow / 2));
     return true;
   }
   if (!has_room()) {
-    exchange.arrived = RealTime::max();
+    incoming.arrived = RealTime::max();
     return false;
   }
-  arrival_.time = std::max(arrival_.time, std::min(exchange.arrived, loop_.now()));
-  arrival_.merged = exchange.is_merged && !exchange.paced.is_large();
-  owner_.handle(exchange.request.view(), await_answer(stream, exchange));
-  change_request(exchange, [](Http2Request& request) { request.drop(); });
+  arrival_.time = std::max(arrival_.time, std::min(incoming.arrived, now_));
+  arrival_.merged = incoming.is_merged && !incoming.paced.is_large();
+  owner_.handle(incoming.request.view(), await_answer(stream, exchange));
+  arrival_.opens_connection = false;
+  let_go_of_request(exchange);
   return true;
 }
 
 // While a request waits its window stays shut, so most of a large body stays with its client.
 bool Http2Connection::has_its_turn(StreamId stream, Exchange& exchange) {
-  if (exchange.turn) return false;
-  const size_t size = exchange.request.expected_size();
-  if (!exchange.paced.owes_for(size)) return true;
-  if (const auto rejection = owner_.screen(exchange.request.view(), size)) {
+  Incoming& incoming = *exchange.incoming;
+  if (incoming.turn) return false;
+  const size_t size = incoming.request.expected_size();
+  if (!incoming.paced.owes_for(size)) return true;
+  if (const auto rejection = owner_.screen(incoming.request.view(), size)) {
     refuse(stream, exchange, {rejection->status, rejection->reason}, rejection->headers);
     return false;
   }
   std::optional<Server::Turn> turn =
-      owner_.pace(exchange.request.view(), exchange.paced.charge(size),
+      owner_.pace(incoming.request.view(), incoming.paced.charge(size),
                   {*this, weak_from_this(), static_cast<uint64_t>(stream)});
   if (!turn) {
     refuse(stream, exchange, {429, "Too many large requests are waiting for their turn"},
            "Retry-After: 1\r\n");
     return false;
   }
-  if (!exchange.paced.waits_for(turn->at, loop_.now())) return true;
+  if (!incoming.paced.waits_for(turn->at, loop_.now())) return true;
   exchange.on_turn_wasted = std::move(turn->on_wasted);
-  exchange.arrived = turn->at;
-  exchange.turn = loop_.make_timer([this, stream, &exchange] {
-    changed_.insert(stream);
+  incoming.arrived = turn->at;
+  incoming.turn = loop_.make_timer([this, stream, &exchange] {
+    note_change(stream, exchange);
     settle_soon();
-    exchange.turn.reset();
+    exchange.incoming->turn.reset();
   });
-  exchange.turn->set(turn->at);
+  incoming.turn->set(turn->at);
   return false;
 }
 
@@ -232,7 +301,7 @@ Responder Http2Connection::await_answer(StreamId stream, Exchange& exchange) {
 
 void Http2Connection::refuse(StreamId stream, Exchange& exchange, Parser::Fault fault,
                              ByteView headers) {
-  exchange.turn.reset();
+  exchange.incoming->turn.reset();
   change_request(exchange, [](Http2Request& request) { request.drop(); });
   owner_.hold(loop_.received_at(), [=, client = await_answer(stream, exchange)] {
     client.send_problem(fault.status, fault.reason, headers);
@@ -247,16 +316,17 @@ size_t Http2Connection::unsent_bytes() const {
 bool Http2Connection::has_room() const {
   if (unsent_bytes() < kMaxUnsent) return true;
   size_t unsent = unsent_bytes() - reply_bytes_;
-  for (const auto& [stream, exchange] : exchanges_) unsent += exchange.unsent.size();
+  for (const auto& [stream, exchange] : exchanges_) unsent += exchange->unsent.size();
   return unsent < kMaxUnsent;
 }
 
 // Replies.
 
 Bytes Http2Connection::take_body(uint64_t number) {
+  Exchange* exchange = find_incoming(static_cast<StreamId>(number));
+  TERCET_CHECK(exchange);
   Bytes body;
-  change_request(exchanges_.at(static_cast<StreamId>(number)),
-                 [&](Http2Request& request) { body = request.take_body(); });
+  change_request(*exchange, [&](Http2Request& request) { body = request.take_body(); });
   return body;
 }
 
@@ -281,13 +351,16 @@ void Http2Connection::respond(uint64_t number, const Response& response, const S
   }
   exchange->since = loop_.now();
   reply_bytes_ += exchange->unsent.size();
-  thread_local Bytes headers;
-  headers.assign(date_line()).append(response.headers);
+  const Digits status(response.status), length(response.body.size());
+  const bool has_body = !exchange->unsent.empty();
   if (has_length(response.status, response.body, exchange->head_only)) {
-    append_header(headers, "content-length", Digits(response.body.size()));
+    session_.send_response(stream,
+                           {{":status", status}, {"date", date_text()}, {"content-length", length}},
+                           response.headers, has_body);
+  } else {
+    session_.send_response(stream, {{":status", status}, {"date", date_text()}}, response.headers,
+                           has_body);
   }
-  session_.send_response(stream, {{":status", Digits(response.status)}}, headers,
-                         !exchange->unsent.empty());
   // With more answers due, those of this turn share a write. And the next request must not reach
   // the handler from inside this call.
   settling_ || awaits_answers() || !changed_.empty() ? settle_soon() : settle();
@@ -300,7 +373,7 @@ ByteView* Http2Connection::unsent_body(StreamId stream) {
 
 void Http2Connection::on_data_sent(StreamId stream, size_t bytes) {
   allowance_.note_body(bytes);
-  if (Exchange* exchange = find(stream)) exchange->since = loop_.now();
+  if (Exchange* exchange = find(stream)) exchange->since = now_;
 }
 
 // The connection.
@@ -316,17 +389,32 @@ void Http2Connection::settle_soon() {
 }
 
 void Http2Connection::settle() {
-  settling_ = true;
-  for (auto next = changed_.begin(); next != changed_.end() && !is_finished();) {
-    next = attend_to(*next, exchanges_.at(*next)) ? changed_.erase(next) : std::next(next);
-  }
-  settling_ = false;
+  now_ = loop_.now();
+  attend_to_changes();
   if (!is_finished() && !holds_output_) write_frames();
   if (!is_finished() && session_.is_over() && stream_->backlog() == 0) linger();
   if (phase_ == Phase::kLingering && client_ended_) close();
   if (phase_ == Phase::kClosed) return;
   if (!is_finished() && !changed_.empty() && has_room()) settle_soon();
   count_buffered();
+}
+
+// What has to wait is kept for later, and no longer lies in the bytes that were read.
+void Http2Connection::attend_to_changes() {
+  settling_ = true;
+  std::ranges::sort(changed_);
+  size_t waiting = 0;
+  for (const StreamId stream : changed_) {
+    Exchange* exchange = find_incoming(stream);
+    if (!exchange) continue;
+    const bool is_done = is_finished() || attend_to(stream, *exchange);
+    if (!is_done) changed_[waiting++] = stream;
+    if (!exchange->incoming) continue;
+    exchange->incoming->is_changed = !is_done;
+    exchange->incoming->request.keep_body();
+  }
+  changed_.resize(waiting);
+  settling_ = false;
 }
 
 void Http2Connection::count_buffered() {
@@ -359,7 +447,7 @@ void Http2Connection::say_farewell(Http2Error error, ByteView reason) {
 // Closing with bytes unread could destroy the last frames in flight.
 void Http2Connection::linger() {
   phase_ = Phase::kLingering;
-  while (!exchanges_.empty()) erase(exchanges_.begin()->first);
+  while (!exchanges_.empty()) erase(exchanges_.back().id);
   unanswered_ = 0;
   waiting_since_ = loop_.now();
   stream_->finish();
@@ -368,11 +456,13 @@ void Http2Connection::linger() {
 void Http2Connection::wind_down() {
   if (phase_ != Phase::kOpen) return;
   phase_ = Phase::kClosing;
-  for (auto next = exchanges_.begin(); next != exchanges_.end();) {
-    const auto& [stream, exchange] = *next++;
-    if (exchange.stage != Stage::kReading) continue;
-    session_.reset(stream, Http2Error::kRefusedStream);
-    erase(stream);
+  for (size_t place = 0; place < exchanges_.size();) {
+    if (exchanges_[place].exchange->stage != Stage::kReading) {
+      ++place;
+      continue;
+    }
+    session_.reset(exchanges_[place].id, Http2Error::kRefusedStream);
+    erase(exchanges_[place].id);
   }
   session_.go_away();
   settle_soon();
@@ -385,8 +475,8 @@ void Http2Connection::close() {
     stream_->write(session_.farewell(Http2Error::kNone, ""));
   stream_.reset();
   for (auto& [stream, exchange] : exchanges_) {
-    exchange.turn.reset();
-    if (exchange.on_turn_wasted) std::exchange(exchange.on_turn_wasted, nullptr)();
+    if (exchange->incoming) exchange->incoming->turn.reset();
+    if (exchange->on_turn_wasted) std::exchange(exchange->on_turn_wasted, nullptr)();
   }
   owner_.forget(*this);
 }
@@ -406,7 +496,8 @@ bool Http2Connection::is_overdue(RealTime now) {
 }
 
 ByteView Http2Connection::find_slowness(RealTime now) {
-  for (auto& [stream, exchange] : exchanges_) {
+  for (const auto& [stream, held] : exchanges_) {
+    Exchange& exchange = *held;
     const Duration waited = now - exchange.since;
     if (exchange.stage == Stage::kAnswered && !exchange.is_whole && exchange.unsent.empty()) {
       // Not at once, as RFC 9113 suggests: curl would then throw the refusal away.
@@ -416,13 +507,13 @@ ByteView Http2Connection::find_slowness(RealTime now) {
       return "A reply has been given no window for too long";
     }
     if (exchange.stage != Stage::kReading || exchange.is_whole ||
-        waited - exchange.paced.waited() <= limits_.request)
+        waited - exchange.incoming->paced.waited() <= limits_.request)
       continue;
-    if (!exchange.request.has_head()) return "A request's headers have taken too long";
+    if (!exchange.incoming->request.has_head()) return "A request's headers have taken too long";
     change_request(exchange, [](Http2Request& request) {
       request.refuse(408, "The request has taken too long to arrive");
     });
-    changed_.insert(stream);
+    note_change(stream, exchange);
     settle_soon();
   }
   return {};

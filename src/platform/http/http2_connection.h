@@ -2,15 +2,16 @@
 // that has a pipelined request, and a FrameAllowance beside.
 #pragma once
 
-#include <map>
+#include <deque>
 #include <memory>
-#include <set>
+#include <vector>
 
 #include "platform/http/connection.h"
 #include "platform/http/frame_allowance.h"
 #include "platform/http/http2_request.h"
 #include "platform/http/http2_session.h"
 #include "platform/http/paced_request.h"
+#include "platform/http/spares.h"
 #include "platform/http/stall_watch.h"
 
 namespace tercet::http {
@@ -47,27 +48,42 @@ class Http2Connection final : public Connection,
   enum class Phase { kOpen, kClosing, kLingering, kClosed };
   enum class Stage { kReading, kUnanswered, kAnswered };
 
-  struct Exchange {
-    Exchange(const Limits& limits, RealTime now) : request(limits), since(now) {}
-
+  // What an exchange needs only until its request has been handled.
+  struct Incoming {
     Http2Request request;
-    Stage stage = Stage::kReading;
-    RealTime since;  // It began, or its reply last moved.
     RealTime arrived = RealTime::min();
     PacedRequest paced;
     std::unique_ptr<Timer> turn;  // While it waits for that.
-    Task on_turn_wasted;          // From then until it is answered.
+    bool owes_continue = false;
+    bool is_merged = false;   // See Arrival.
+    bool is_changed = false;  // It is in `changed_`.
+
+    void clear();
+  };
+  struct Exchange {
+    std::unique_ptr<Incoming> incoming;  // One that is refused keeps it, to count what follows.
+    Stage stage = Stage::kReading;
+    bool head_only = false;
+    bool is_whole = false;
+    // It still counts until it is answered, or resets would get round the limit on streams.
+    bool is_cancelled = false;
+    RealTime since;       // It began, or its reply last moved.
+    Task on_turn_wasted;  // From the wait for its turn until it is answered.
     Bytes reply;
     SharedBytes shared_reply;  // In place of `reply`.
     ByteView unsent;           // Of either.
-    bool head_only = false;
-    bool owes_continue = false;
-    bool is_whole = false;
-    bool is_merged = false;  // See Arrival.
-    // It still counts until it is answered, or resets would get round the limit on streams.
-    bool is_cancelled = false;
+
+    void clear();
   };
-  using Exchanges = std::map<StreamId, Exchange>;
+  struct OpenStream {
+    StreamId id;
+    std::unique_ptr<Exchange> exchange;
+  };
+  // In the order of their ids, which is that in which a client must open them.
+  using Exchanges = std::deque<OpenStream>;
+  // About what one read brings, and what one tick does.
+  static thread_local Spares<Incoming, 128> spare_requests;
+  static thread_local Spares<Exchange, 1024> spare_exchanges;
 
   void on_drained() override { settle_soon(); }
   void on_held_changed() override { shared_from_this()->count_buffered(); }
@@ -85,9 +101,14 @@ class Http2Connection final : public Connection,
   ByteView* unsent_body(StreamId stream) override;
   void on_data_sent(StreamId stream, size_t bytes) override;
 
-  Exchange* find(StreamId stream);
+  Exchanges::const_iterator place_of(StreamId stream) const;
+  Exchange* find(StreamId stream) const;
+  // Null also if its request has been handled.
+  Exchange* find_incoming(StreamId stream) const;
   // Calls `change`, and counts what that does to the request's memory.
   void change_request(Exchange& exchange, auto change);
+  void note_change(StreamId stream, Exchange& exchange);
+  void let_go_of_request(Exchange& exchange);
   void erase(StreamId stream);
 
   // False if the request is whole, but must wait until the client has taken some replies.
@@ -100,6 +121,7 @@ class Http2Connection final : public Connection,
 
   void settle_soon();
   void settle();
+  void attend_to_changes();
   void count_buffered();
   void hold_output();
   void write_frames();
@@ -118,7 +140,8 @@ class Http2Connection final : public Connection,
   Phase phase_ = Phase::kOpen;
 
   Exchanges exchanges_;
-  std::set<StreamId> changed_;  // Requests that settle() has yet to look at.
+  mutable std::pair<StreamId, Exchange*> last_found_;
+  std::vector<StreamId> changed_;  // Requests that settle() has yet to look at.
   size_t unanswered_ = 0;
   size_t request_bytes_ = 0;
   size_t reply_bytes_ = 0;
@@ -128,6 +151,7 @@ class Http2Connection final : public Connection,
   StreamId just_ended_ = 0;  // By the last frame, while the bytes of one read are taken in.
   uint64_t written_ = 0;
 
+  RealTime now_;  // When the present read or settle() began, to save looks at the clock.
   RealTime waiting_since_;
   RealTime buffering_since_;
   StallWatch stall_;

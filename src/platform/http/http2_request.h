@@ -12,36 +12,43 @@ namespace tercet::http {
 // nghttp2 has checked each field, their order, and the body against its stated length.
 class Http2Request {
  public:
-  explicit Http2Request(const Limits& limits) : limits_(limits) {}
-
-  void add_field(const Header& field);
-  void end_head();
-  void add_to_body(ByteView bytes);
-  Bytes take_body() { return std::exchange(body_, {}); }
+  void add_field(const Header& field, const Limits& limits);
+  void end_head(const Limits& limits);
+  // A body that comes in one piece stays where it is, until keep_body().
+  void add_to_body(ByteView bytes, const Limits& limits);
+  void keep_body() { body_.append(std::exchange(body_in_input_, {})); }
+  Bytes take_body();
   // Frees it, and keeps nothing more.
   void drop();
   // The same, with a fault.
   void refuse(uint16_t status, ByteView reason);
+  // For the next request.
+  void clear();
 
   bool has_head() const { return has_head_; }
   // Set once it is beyond a limit.
   const std::optional<Parser::Fault>& fault() const { return fault_; }
-  Request view() const { return {method_, target_, headers_, body_}; }
+  Request view() const {
+    const ByteView head = head_;
+    return {method_, head.substr(0, target_size_), head.substr(target_size_), body()};
+  }
   // Of all its fields, kept or not.
   size_t head_size() const { return head_size_; }
   // The least that its size will be.
-  size_t expected_size() const { return head_size_ + std::max(body_.size(), stated_length_); }
-  size_t stated_bytes_to_come() const { return expected_size() - head_size_ - body_.size(); }
+  size_t expected_size() const { return head_size_ + std::max(body().size(), stated_length_); }
+  size_t stated_bytes_to_come() const { return expected_size() - head_size_ - body().size(); }
   size_t buffered() const {
-    return method_.size() + target_.size() + headers_.size() + cookies_.size() + body_.size();
+    return method_.size() + head_.capacity() + cookies_.size() + body().size();
   }
 
  private:
-  const Limits& limits_;
+  ByteView body() const { return body_.empty() ? body_in_input_ : body_; }
+
   Bytes method_;
-  Bytes target_;
-  Bytes headers_;
+  Bytes head_;  // The target, and then the headers.
+  size_t target_size_ = 0;
   Bytes cookies_;
+  ByteView body_in_input_;
   Bytes body_;
   size_t head_size_ = 0;
   size_t stated_length_ = 0;

@@ -1,10 +1,9 @@
 #include "platform/http/http2_session.h"
 
-#include <malloc.h>
 #include <nghttp2/nghttp2.h>
 
 #include <algorithm>
-#include <cstdlib>
+#include <cstring>
 #include <vector>
 
 #include "common/base/check.h"
@@ -46,6 +45,19 @@ bool ends_stream(const nghttp2_frame& frame) {
          (frame.hd.flags & NGHTTP2_FLAG_END_STREAM);
 }
 
+nghttp2_mem functions_of(Http2Heap& heap) {
+  static constexpr auto kOf = [](void* user) { return static_cast<Http2Heap*>(user); };
+  return {.mem_user_data = &heap,
+          .malloc = [](size_t size, void* user) { return kOf(user)->allocate(size); },
+          .free = [](void* memory, void* user) { kOf(user)->release(memory); },
+          .calloc =
+              [](size_t items, size_t size, void* user) {
+                return std::memset(kOf(user)->allocate(items * size), 0, items * size);
+              },
+          .realloc = [](void* memory, size_t size,
+                        void* user) { return kOf(user)->resize(memory, size); }};
+}
+
 }  // namespace
 
 struct Http2Session::Callbacks {
@@ -78,13 +90,19 @@ struct Http2Session::Callbacks {
 
   static int data(nghttp2_session* session, uint8_t, int32_t stream, const uint8_t* bytes,
                   size_t size, void* user) {
-    if (self(user).side_ == Side::kServer) nghttp2_session_consume_connection(session, size);
+    if (self(user).side_ != Side::kClient) nghttp2_session_consume_connection(session, size);
     self(user).events_.on_data(stream, view(bytes, size));
     return 0;
   }
 
-  static int end_frame(nghttp2_session*, const nghttp2_frame* frame, void* user) {
+  static int end_frame(nghttp2_session* session, const nghttp2_frame* frame, void* user) {
     Events& events = self(user).events_;
+    // Windows are granted for bodies, so padding must not use them up.
+    if (frame->hd.type == NGHTTP2_DATA && self(user).side_ == Side::kWaryClient) {
+      nghttp2_submit_window_update(session, NGHTTP2_FLAG_NONE, frame->hd.stream_id,
+                                   static_cast<int32_t>(frame->data.padlen));
+    }
+    if (frame->hd.type == NGHTTP2_SETTINGS) self(user).has_peers_settings_ = true;
     if (frame->hd.type == NGHTTP2_HEADERS) events.on_fields_ended(frame->hd.stream_id);
     if (ends_stream(*frame)) events.on_message_ended(frame->hd.stream_id);
     return 0;
@@ -97,6 +115,12 @@ struct Http2Session::Callbacks {
 
   static int close_stream(nghttp2_session*, int32_t stream, uint32_t error, void* user) {
     self(user).events_.on_stream_closed(stream, Http2Error{error});
+    return 0;
+  }
+
+  // A long head takes several frames, and cannot be taken back once the first has left.
+  static int sending(nghttp2_session*, const nghttp2_frame* frame, void* user) {
+    if (frame->hd.type == NGHTTP2_HEADERS) self(user).events_.on_head_sent(frame->hd.stream_id);
     return 0;
   }
 
@@ -138,38 +162,12 @@ struct Http2Session::Callbacks {
       nghttp2_session_callbacks_set_on_frame_recv_callback(made, end_frame);
       nghttp2_session_callbacks_set_on_invalid_frame_recv_callback(made, invalid_frame);
       nghttp2_session_callbacks_set_on_stream_close_callback(made, close_stream);
+      nghttp2_session_callbacks_set_before_frame_send_callback(made, sending);
       nghttp2_session_callbacks_set_on_frame_send_callback(made, sent);
       nghttp2_session_callbacks_set_on_frame_not_send_callback(made, not_sent);
       return made;
     }();
     return all;
-  }
-};
-
-// The C library's, with a count of the bytes in use.
-struct Http2Session::Heap {
-  static size_t& count(void* user) { return *static_cast<size_t*>(user); }
-
-  static void* counted(void* block, void* user) {
-    TERCET_CHECK(block);
-    count(user) += malloc_usable_size(block);
-    return block;
-  }
-
-  static void* allocate(size_t size, void* user) { return counted(std::malloc(size), user); }
-
-  static void* allocate_zeros(size_t items, size_t size, void* user) {
-    return counted(std::calloc(items, size), user);
-  }
-
-  static void* resize(void* block, size_t size, void* user) {
-    count(user) -= malloc_usable_size(block);
-    return counted(std::realloc(block, std::max<size_t>(size, 1)), user);
-  }
-
-  static void release(void* block, void* user) {
-    count(user) -= malloc_usable_size(block);
-    std::free(block);
   }
 };
 
@@ -183,8 +181,9 @@ Http2Session::Http2Session(Side side, Events& events, size_t most_streams, size_
   nghttp2_option* option = nullptr;
   TERCET_CHECK(nghttp2_option_new(&option) == 0);
   nghttp2_option_set_no_closed_streams(option, 1);
+  if (side != Side::kClient) nghttp2_option_set_no_auto_window_update(option, 1);
+  if (side == Side::kWaryClient) nghttp2_option_set_peer_max_concurrent_streams(option, 0);
   if (serves) {
-    nghttp2_option_set_no_auto_window_update(option, 1);
     // Behind a proxy, tenants share a connection. A table would let one guess at another's headers.
     nghttp2_option_set_max_deflate_dynamic_table_size(option, 0);
     // FrameAllowance bounds resets. At its own limit nghttp2 queues a GOAWAY, and goes on taking
@@ -194,7 +193,7 @@ Http2Session::Http2Session(Side side, Events& events, size_t most_streams, size_
   }
   nghttp2_session* session = nullptr;
   const auto make = serves ? nghttp2_session_server_new3 : nghttp2_session_client_new3;
-  nghttp2_mem heap{&heap_bytes_, Heap::allocate, Heap::release, Heap::allocate_zeros, Heap::resize};
+  nghttp2_mem heap = functions_of(heap_);
   TERCET_CHECK(make(&session, Callbacks::table(), this, option, &heap) == 0);
   nghttp2_option_del(option);
   session_.reset(session);
@@ -204,11 +203,12 @@ Http2Session::Http2Session(Side side, Events& events, size_t most_streams, size_
       {NGHTTP2_SETTINGS_MAX_HEADER_LIST_SIZE, static_cast<uint32_t>(longest_head)}};
   if (!serves) {
     settings.push_back({NGHTTP2_SETTINGS_ENABLE_PUSH, 0});
-    settings.push_back({NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, kWideWindow});
+    const size_t window = side == Side::kClient ? kWideWindow : kWaryWindow;
+    settings.push_back({NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, static_cast<uint32_t>(window)});
   }
   nghttp2_submit_settings(session, NGHTTP2_FLAG_NONE, settings.data(), settings.size());
   nghttp2_session_set_local_window_size(session, NGHTTP2_FLAG_NONE, 0, kWideWindow);
-  quiet_heap_bytes_ = heap_bytes_ + kTableBytes;
+  quiet_heap_bytes_ = heap_.bytes_in_use() + kTableBytes;
 }
 
 bool Http2Session::receive(ByteView bytes) {
@@ -290,6 +290,7 @@ bool Http2Session::takes_requests() const {
 }
 
 size_t Http2Session::peers_most_streams() const {
+  if (!has_peers_settings_) return 100;
   return nghttp2_session_get_remote_settings(session_.get(),
                                              NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS);
 }

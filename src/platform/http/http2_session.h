@@ -8,6 +8,7 @@
 
 #include "common/base/bytes.h"
 #include "platform/http/headers.h"
+#include "platform/http/http2_heap.h"
 
 struct nghttp2_session;
 
@@ -30,9 +31,11 @@ enum class Http2Error : uint32_t {
 
 class Http2Session {
  public:
-  enum class Side { kServer, kClient };
+  // A wary client sends no request until the server has shown that it speaks HTTP/2.
+  enum class Side { kServer, kClient, kWaryClient };
   static constexpr size_t kFrameHeadSize = 9;
   static constexpr size_t kUsualWindow = 65'535;
+  static constexpr size_t kWaryWindow = 17 << 10;
 
   // Called from inside receive() and take_output(), which must not be called in turn.
   class Events {
@@ -52,13 +55,15 @@ class Http2Session {
 
     // What is still to be sent of that stream's body. The session takes from its front.
     virtual ByteView* unsent_body(StreamId stream) = 0;
+    virtual void on_head_sent(StreamId) {}
     virtual void on_data_sent(StreamId, size_t /*bytes*/) {}
 
    protected:
     ~Events() = default;
   };
 
-  // A server grants each stream kUsualWindow, and more only through grant().
+  // A server grants each stream kUsualWindow, a wary client kWaryWindow, and both more only through
+  // grant().
   Http2Session(Side side, Events& events, size_t most_streams, size_t longest_head);
 
   // False if the session is broken. Only farewell() may then be used.
@@ -70,7 +75,9 @@ class Http2Session {
   bool has_output() const;
   // What nghttp2 holds beyond the needs of a quiet connection: open streams, a field that has come
   // in part, and frames that are not sent yet, even those of a stream that has been reset.
-  size_t buffered() const { return heap_bytes_ - std::min(heap_bytes_, quiet_heap_bytes_); }
+  size_t buffered() const {
+    return std::max(heap_.bytes_in_use(), quiet_heap_bytes_) - quiet_heap_bytes_;
+  }
 
   // `headers` are lines, as everywhere. A request gets 0 if no more streams can be opened.
   StreamId send_request(std::initializer_list<Header> first, ByteView headers, bool has_body);
@@ -86,20 +93,22 @@ class Http2Session {
   Bytes farewell(Http2Error error, ByteView reason) const;
 
   bool takes_requests() const;
+  // Until the peer has said, it is taken to allow 100.
   size_t peers_most_streams() const;
+  bool has_peers_settings() const { return has_peers_settings_; }
 
  private:
   struct Callbacks;
-  struct Heap;
   struct Delete {
     void operator()(nghttp2_session* session) const;
   };
 
   const Side side_;
   Events& events_;
-  size_t heap_bytes_ = 0;
+  Http2Heap heap_;
   size_t quiet_heap_bytes_ = 0;
   std::unique_ptr<nghttp2_session, Delete> session_;
+  bool has_peers_settings_ = false;
   bool broken_ = false;
 };
 

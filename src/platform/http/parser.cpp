@@ -241,6 +241,8 @@ int Parser::end_head() {
     const std::optional<bool> chunked = is_chunked(headers());
     if (!chunked) return refuse(400, "The body has a transfer coding that was not asked for");
     if (*chunked) state_.flags |= F_CHUNKED;
+  } else if ((state_.flags & F_CHUNKED) && is_chunked(headers()) != true) {
+    return refuse(501, "The only Transfer-Encoding that is understood here is chunked");
   } else if ((state_.flags & F_CONTENT_LENGTH) && state_.content_length > body_limit_) {
     return refuse(413, "The body is too long");
   }

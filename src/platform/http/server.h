@@ -15,6 +15,7 @@
 #include "platform/loop/hold.h"
 #include "platform/loop/priority.h"
 #include "platform/os/descriptor.h"
+#include "platform/streams/handshake_queue.h"
 #include "platform/streams/source.h"
 #include "platform/tls/tls.h"
 
@@ -42,6 +43,8 @@ class Responder {
   // From the handler. A request that had to wait for room or for its turn arrives when it has them.
   Arrival arrival() const;
   net::ClientSource source() const;
+  // From the handler. See net::ip_of().
+  ByteView client_ip() const;
   // From the handler, once: the request's body, to keep. The request's own view of it then ends.
   SharedBytes take_body() const;
   // The client has closed its side of the connection, or has cancelled this request.
@@ -99,6 +102,8 @@ struct SharedPort {
   std::atomic<uint64_t> accepted = 0;
   std::atomic<size_t> connections = 0;
   std::atomic<size_t> buffered_bytes = 0;
+  const std::shared_ptr<net::HandshakeCounters> handshakes =
+      std::make_shared<net::HandshakeCounters>();
 };
 
 // Destroying it closes every connection. That is not allowed inside its handler.
@@ -153,11 +158,8 @@ class Server {
   virtual Address address() const = 0;
   // Any thread may call this one.
   virtual ServerCounters counters() const = 0;
-  // Whether so many are connected to its port that some will soon be closed to make room.
-  virtual bool is_nearly_full() const = 0;
   // See net::Acceptor.
   virtual void set_accepting(bool accepting) = 0;
-  virtual void set_crowded(bool crowded) = 0;
   // Stops listening and reading, and calls `drained` once every request taken has been answered.
   virtual void drain(Task drained) = 0;
 };

@@ -21,8 +21,8 @@ thread_local net::SharedBuffer replies;
 
 void append_head(Bytes& out, const Response& response, bool keep_alive, bool version_1_0,
                  bool head_only = false) {
-  append_all(out, "HTTP/1.1 ", Digits(response.status), " ", reason_phrase(response.status), "\r\n",
-             date_line(), response.headers);
+  append_all(out, "HTTP/1.1 ", Digits(response.status), " ", reason_phrase(response.status),
+             "\r\nDate: ", date_text(), "\r\n", response.headers);
   if (has_length(response.status, response.body, head_only)) {
     append_header(out, "Content-Length", Digits(response.body.size()));
   }
@@ -68,6 +68,11 @@ void Responder::wind_down() const {
 net::ClientSource Responder::source() const {
   const Connection* connection = peek();
   return connection ? connection->source : net::ClientSource::kUnknown;
+}
+
+ByteView Responder::client_ip() const {
+  const Connection* connection = peek();
+  return connection ? ByteView(connection->client_ip) : "";
 }
 
 Arrival Responder::arrival() const {

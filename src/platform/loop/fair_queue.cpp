@@ -50,18 +50,6 @@ void FairQueue::Member::join(Party party) {
 FairQueue::Member& FairQueue::take() {
   Line& line = **std::ranges::min_element(busy_, {}, &Line::served);
   level_ = line.served;
-  return take_from(line);
-}
-
-FairQueue::Member* FairQueue::take_among(const std::function<bool(Party)>& is_eligible) {
-  Line* next = nullptr;
-  for (Line* line : busy_) {
-    if ((!next || line->served < next->served) && is_eligible(line->party)) next = line;
-  }
-  return next ? &take_from(*next) : nullptr;
-}
-
-FairQueue::Member& FairQueue::take_from(Line& line) {
   serving_ = &line;
   ++serving_->members;
   Member& member = *serving_->waiting.front();

@@ -6,7 +6,6 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include <functional>
 #include <list>
 #include <vector>
 
@@ -47,8 +46,6 @@ class FairQueue {
 
   // Takes the next out of the queue, which must not be empty. Followed by charge().
   Member& take();
-  // The same, from among these parties alone. Null if none of them waits.
-  Member* take_among(const std::function<bool(Party)>& is_eligible);
   // The time that went to the one last taken, even if that has been destroyed since.
   void charge(Duration spent);
   // For work that a party has caused, and that is done in another's turn.
@@ -69,7 +66,6 @@ class FairQueue {
     Duration served{};
   };
 
-  Member& take_from(Line& line);
   Line& enrol(Party party);
   void withdraw(Line& line);
   static Duration wait_in(const Line& line, RealTime now);

@@ -111,9 +111,7 @@ void Poller::wait_for_bulk(RealTime deadline, RealTime curfew) {
 void Poller::serve(RealTime now, RealTime curfew) {
   const RealTime latest = std::min(now + kSpell, curfew);
   while (has_undelivered() && now < latest) {
-    FairQueue::Member* const next = resting_ ? queue_.take_among(is_excepted_) : &queue_.take();
-    if (!next) return;
-    auto& watch = static_cast<Watch&>(*next);
+    auto& watch = static_cast<Watch&>(queue_.take());
     const bool is_urgent = watch.party() == Party::kUrgent;
     watch.deliver();
     receive_stamp.reset();

@@ -104,14 +104,8 @@ class Poller {
   // pipelines can tell when it is read, and would so see its neighbours' uploads.
   void keep_bulk_apart() { keeps_bulk_apart_ = true; }
   bool may_wait_for_bulk(RealTime now) const {
-    return keeps_bulk_apart_ && !resting_ && vigils_ == 0 && now < watchful_until_;
+    return keeps_bulk_apart_ && vigils_ == 0 && now < watchful_until_;
   }
-  // While it rests, what becomes ready waits in the queue, unless its party is excepted.
-  void set_resting(bool resting) { resting_ = resting; }
-  void except_from_rests(std::function<bool(Party)> is_excepted) {
-    is_excepted_ = std::move(is_excepted);
-  }
-  bool is_resting() const { return resting_; }
   // For how long its loop has had work without a break. Any thread may ask.
   Duration busy_for(RealTime now) const { return now - std::min(now, awake_since_.load()); }
   // The same, less twice the time that went to sockets that are not urgent. Those get only what the
@@ -166,8 +160,6 @@ class Poller {
   std::list<Watch*> aside_;  // Ready, but not yet in the queue.
   std::atomic<RealTime> awake_since_ = RealTime::max();
   std::atomic<RealTime> pressed_since_ = RealTime::max();
-  bool resting_ = false;
-  std::function<bool(Party)> is_excepted_ = [](Party) { return false; };
   std::array<epoll_event, 256> events_;
   std::array<char, 64 << 10> buffer_;
 };

@@ -1,1 +1,1 @@
-tercet_library(tercet::platform::http)
+tercet_library(PkgConfig::brotli PkgConfig::zlib tercet::platform::http)

@@ -1,6 +1,32 @@
 #include "platform/streams/handshake_queue.h"
 
+#include <algorithm>
+#include <utility>
+
 namespace tercet::net {
+namespace {
+
+// Each change of who is shut out costs about as much as a handshake.
+constexpr int kCreditToReopen = 32;
+
+}  // namespace
+
+void HandshakeQueue::note_end(bool has_succeeded, ClientSource source) {
+  ++(has_succeeded ? counters_->completed : counters_->failed);
+  if (has_succeeded || credit_ == kMostCredit) return;
+  if (failures_.size() == kMaxWaiting) failures_.clear();
+  if (++failures_[source] == kFailuresOfQuitter && quitters_.size() < kMaxWaiting)
+    quitters_.insert(source);
+}
+
+// With nobody waiting, no handshake would ever earn the credit to reopen.
+void HandshakeQueue::review_quitters() {
+  const bool is_shut = waiting_ > 0 && credit_ < (quitters_shut_out_ > 0 ? kCreditToReopen : 0);
+  const size_t count = is_shut ? quitters_.size() : 0;
+  if (count >= quitters_shut_out_ && count <= quitters_shut_out_ + quitters_shut_out_ / 8) return;
+  quitters_shut_out_ = count;
+  is_shut ? shut_out_(quitters_) : shut_out_({});
+}
 
 void HandshakeQueue::begin(Step step, ClientSource source) {
   if (waiting_ == kMaxWaiting) {
@@ -12,8 +38,11 @@ void HandshakeQueue::begin(Step step, ClientSource source) {
   ranks_.erase(rank_of(source, line));
   line.steps.push_back(std::move(step));
   line.newest = ++arrivals_;
+  line.is_quitters = quitters_.contains(source);
   ranks_.insert(rank_of(source, line));
   ++waiting_;
+  ++counters_->waiting;
+  credit_ = std::max(credit_ - 1, -kMostCredit);
   run_next();
 }
 
@@ -23,6 +52,7 @@ HandshakeQueue::Step HandshakeQueue::take(Rank rank, bool newest) {
   Step step = std::move(newest ? line.steps.back() : line.steps.front());
   newest ? line.steps.pop_back() : line.steps.pop_front();
   --waiting_;
+  --counters_->waiting;
   ranks_.erase(rank);
   if (line.steps.empty()) {
     lines_.erase(source);
@@ -40,8 +70,14 @@ void HandshakeQueue::resume(Step step) {
 void HandshakeQueue::run_next() {
   while (running_ < kMaxRunning && !(begun_.empty() && waiting_ == 0)) {
     Step step = begun_.empty() ? take(*ranks_.begin(), /*newest=*/true) : std::move(begun_.front());
-    if (!begun_.empty()) begun_.pop_front();
+    const bool is_new = begun_.empty();
+    if (!is_new) begun_.pop_front();
     if (step.owner.expired()) continue;
+    if (is_new) credit_ = std::min(credit_ + kAdmittedForEachHandshake, kMostCredit);
+    if (credit_ == kMostCredit) {
+      failures_.clear();
+      quitters_.clear();
+    }
     ++running_;
     loop_.offload_handshake(
         Priority::kOrdinary, std::move(step.work),
@@ -51,6 +87,7 @@ void HandshakeQueue::run_next() {
           self->run_next();
         });
   }
+  review_quitters();
 }
 
 }  // namespace tercet::net

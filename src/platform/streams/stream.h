@@ -64,6 +64,8 @@ class Stream {
   virtual void prefetch_for_writing() const {}
   // False but in the layer of TCP.
   virtual bool is_connecting() const { return false; }
+  // If true, none of the bytes that were written can have reached the peer.
+  virtual bool has_never_opened() const { return is_connecting(); }
   // See Link::is_acknowledged().
   virtual bool is_acknowledged() const { return false; }
   // Null but in the layer of TLS. Ask only once bytes have come.
@@ -71,8 +73,9 @@ class Stream {
   // Tells the peer, after the backlog, that no more will come.
   virtual void finish() = 0;
 
-  ClientSource source =
-      ClientSource::kUnknown;  // Set only in the layer that an Acceptor hands over.
+  // Both are set only in the layer that an Acceptor hands over.
+  ClientSource source = ClientSource::kUnknown;
+  std::string client_ip;
 };
 
 }  // namespace tercet::net

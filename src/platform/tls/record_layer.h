@@ -1,10 +1,13 @@
 // The records of a TLS 1.3 session under AES-128-GCM, once its handshake is over (RFC 8446, 5).
 //
-// A link carries one small frame a tick, and finds every cache cold. OpenSSL's way through its own
-// layers then costs several times what the cipher does. So OpenSSL shakes hands and hands the keys
-// over, as it does to a kernel that offloads TLS. The peer cannot tell the difference.
+// A link carries one small frame a tick, and a client one small request in a record. OpenSSL's way
+// through its own layers then costs several times what the cipher does. So OpenSSL shakes hands and
+// hands the keys over, as it does to a kernel that offloads TLS. The peer cannot tell the
+// difference.
 //
-// It knows data, alerts and new keys. The peer must send no ticket, and must not ask for a new key.
+// It knows all that a client may send: data, alerts and new keys. A server must send no ticket and
+// ask for no certificate, so a client keeps OpenSSL's records unless it calls one of our own nodes.
+// Nothing that the peer sends makes it write: a new key that is asked for goes with the next data.
 #pragma once
 
 #include <optional>
@@ -18,6 +21,9 @@ class RecordLayer {
   // A link can last for years, and a key is safe for 2^24 records (RFC 8446, 5.5). Far fewer cost
   // nothing, and make the change of key an everyday path.
   static constexpr uint64_t kRecordsPerKey = 1 << 16;
+  // Empty records and new keys take the loop's time, and lead to nothing. So many in a row are
+  // allowed, as OpenSSL does for the former.
+  static constexpr unsigned kMostRecordsWithoutData = 32;
 
   // The application traffic secrets, of the two directions. No record may have used them yet.
   RecordLayer(ByteView own_secret, ByteView peers_secret)
@@ -34,6 +40,7 @@ class RecordLayer {
   };
   // Opens the records that `bytes` complete, and keeps the rest. `room` only ever grows.
   Opened open(ByteView bytes, Bytes& room);
+  bool has_part_of_a_record() const { return !partial_.empty(); }
 
  private:
   enum class Content : char { kAlert = 21, kHandshake = 22, kData = 23 };
@@ -65,10 +72,17 @@ class RecordLayer {
   std::optional<ByteView> take_record(ByteView& bytes);
   // Appends its data to the plaintext, which `into` must follow.
   void open_record(ByteView record, char* into, Opened& opened);
+  // These two return a failure, or nothing.
+  ByteView take_handshake(ByteView part);
+  ByteView take_alert(ByteView alert, Opened& opened);
 
   Direction sending_;
   Direction receiving_;
   Bytes partial_;
+  Bytes handshake_;  // The start of a message that has come in pieces.
+  unsigned records_without_data_ = 0;
+  bool owes_new_key_ = false;
+  bool has_canceled_ = false;
 };
 
 }  // namespace tercet::net

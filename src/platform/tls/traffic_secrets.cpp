@@ -11,6 +11,14 @@ int slot_in_session() {
   return slot;
 }
 
+bool suits_record_layer(const SSL* session) {
+  const uint8_t asked = SSL_SESSION_get_max_fragment_length(SSL_get_session(session));
+  const bool wants_short_records =
+      asked >= TLSEXT_max_fragment_length_512 && asked <= TLSEXT_max_fragment_length_4096;
+  return SSL_CIPHER_get_id(SSL_get_current_cipher(session)) == TLS1_3_CK_AES_128_GCM_SHA256 &&
+         !wants_short_records;
+}
+
 }  // namespace
 
 void TrafficSecrets::ask_of(SSL_CTX* context) {
@@ -35,8 +43,8 @@ void TrafficSecrets::note(const SSL* session, const char* line) {
 }
 
 std::unique_ptr<RecordLayer> TrafficSecrets::take_over_records() {
-  if (of_client_.empty() || of_server_.empty() ||
-      SSL_CIPHER_get_id(SSL_get_current_cipher(session_)) != TLS1_3_CK_AES_128_GCM_SHA256) {
+  if (of_client_.empty() || of_server_.empty() || !suits_record_layer(session_)) {
+    wipe();
     return nullptr;
   }
   auto records = SSL_is_server(session_) ? std::make_unique<RecordLayer>(of_server_, of_client_)

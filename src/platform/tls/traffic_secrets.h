@@ -12,7 +12,7 @@ namespace tercet::net {
 
 class TrafficSecrets {
  public:
-  // Sessions of this context will give up their secrets. All of its peers must be our own nodes.
+  // Sessions of this context will give up their secrets. Any that it dials must be our own nodes.
   static void ask_of(ssl_ctx_st* context);
 
   // It must outlive the session's handshake.

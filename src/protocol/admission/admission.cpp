@@ -14,15 +14,15 @@ constexpr Duration kCalmToLift = 3s;
 // leaves this share of what the hosts have run for seconds, unless the last one has just failed.
 constexpr double kLeastShareOfCarried = 0.85;
 constexpr Duration kCutFailsWithin = 1s;
-// Each question may be charged, and a wrong yes brings a cut. So they back off, up to the time in
-// which a guest usually pays off a slip, and after any seat's yes they ask for more room.
-constexpr Duration kFirstRoomQuestion = 1s;
-constexpr Duration kLatestRoomQuestion = 20s;
+// Each question may be charged, and a wrong yes brings a cut. So they back off, as far as lets a
+// load come back within half a minute, and after any seat's yes they ask for more room.
+constexpr Duration kFirstRoomQuestion = 2s;
+constexpr Duration kLatestRoomQuestion = 16s;
 constexpr double kFirstQueuedShareWithRoom = 0.25;
 constexpr double kLeastQueuedShareWithRoom = 0.001;
 constexpr double kRoomTightening = 4;
 constexpr double kDeepCut = 0.7;
-constexpr Duration kPeriodWithRoom = 2s;
+constexpr Duration kPeriodWithRoom = 3s;
 // With no questions, an overshoot shows only after 2 s. This period bounds it to about twice the
 // capacity, and still gives a load back no later than the latest question would.
 constexpr Duration kPeriodUnasked = 8s;
@@ -52,11 +52,13 @@ void Admission::set_voting_seats(Slots seats, MatesByZone zone_mates) {
 
 void Admission::on_progress(Slot slot, const SeatProgress& progress, VirtualTime now) {
   if (!voting_.seats[slot]) return;
-  const auto [saved, reached] = progress;
-  const SeatLoad::Report report =
-      reached ? SeatLoad::Report{budget_.admitted_before_batch_at(*reached), *reached,
-                                 std::max(0ns, saved - *reached)}
-              : SeatLoad::Report{budget_.admitted_before(saved + tick_), saved + tick_};
+  const auto done_of = [&](const RecentCount& inputs) {
+    return progress.reached ? inputs.before_tick_at(*progress.reached)
+                            : inputs.before(progress.saved + tick_);
+  };
+  SeatLoad::Report report{done_of(budget_.admitted()), done_of(budget_.results()),
+                          progress.reached.value_or(progress.saved + tick_)};
+  if (progress.reached) report.queue = std::max(0ns, progress.saved - *progress.reached);
   SeatLoad& seat = seats_[slot];
   seat.on_report(report, seat.has_a_queue() ? tolerance(now) : SeatLoad::Tolerance{}, now);
 }
@@ -72,7 +74,8 @@ void Admission::on_stall(Duration length, VirtualTime end) {
 }
 
 size_t Admission::count_able(double rate, VirtualTime now) const {
-  return voting_.count(slots_where([&](Slot slot) { return seats_[slot].can_run(rate, now); }));
+  const double inputs = rate * budget_.inputs_per_request(now);
+  return voting_.count(slots_where([&](Slot slot) { return seats_[slot].can_run(inputs, now); }));
 }
 
 bool Admission::has_had_a_queue(VirtualTime now) const {
@@ -91,7 +94,7 @@ bool Admission::is_any_seat_overloaded(VirtualTime now) const {
 }
 
 VirtualTime Admission::lifts_at() const {
-  return is_cut() ? budget_.refused_at() + kCalmToLift : kNever;
+  return is_cut() ? std::max(budget_.refused_at(), late_at_) + kCalmToLift : kNever;
 }
 
 VirtualTime Admission::lets_grow_at(bool may_ask_seats) const {
@@ -154,7 +157,7 @@ Admission::Change Admission::cut(const Meter& meter, Duration late_by, VirtualTi
 }
 
 void Admission::limit_to(double rate, Duration queued_for, VirtualTime now) {
-  for (SeatLoad& seat : seats_) seat.start_over(budget_.admitted());
+  for (SeatLoad& seat : seats_) seat.start_over(budget_.admitted().total());
   // Only a deep cut may be far off, and any other keeps the backoff of those before it.
   if (!is_cut() || rate < kDeepCut * highest_rate_) {
     between_room_questions_ = kFirstRoomQuestion;

@@ -11,7 +11,7 @@
 //
 // Hosts that are nine tenths busy often miss a deadline. So a guest that is cut keeps a rung that
 // leaves room for a short queue: its *allowance*. The cut is *lifted*, and the allowance with it,
-// once nothing has been refused for 3 s.
+// once nothing has been refused or late for 3 s.
 //
 // While requests are still refused, the limit grows as soon as two seats have *room*: they have
 // seldom had a queue under it.
@@ -63,6 +63,8 @@ class Admission {
   void on_progress(Slot slot, const SeatProgress& progress, VirtualTime now);
   // Delivery has been held up for so long, until `end`.
   void on_stall(Duration length, VirtualTime end);
+  // Clients that wait for late replies send nothing, so that is no calm.
+  void on_late_step(VirtualTime ended) { late_at_ = ended; }
   // Whether two seats have lately had a queue, even too little for a cut. This is not public.
   bool has_had_a_queue(VirtualTime now) const;
 
@@ -89,7 +91,8 @@ class Admission {
   PerSlot<SeatLoad> seats_;
   Duration allowance_ = kAllowance;
   VirtualTime queue_gone_at_ = VirtualTime(-1h);  // Of the last cut.
-  double highest_rate_ = 0;                       // Of any cut since the last deep one.
+  VirtualTime late_at_;
+  double highest_rate_ = 0;  // Of any cut since the last deep one.
   double queued_share_with_room_ = 0;
   VirtualTime next_room_question_;
   Duration between_room_questions_{};

@@ -28,9 +28,14 @@ constexpr Duration kSlowPeriodOfHosts = 256s;
 constexpr int kPeriodsToNoLimit = 6;
 
 constexpr Duration kShortestWindow = 256ms;
-constexpr Duration kHistory = 16 * kShortestWindow;
+constexpr Duration kHistory = RecentCount::kHistory;
 constexpr uint64_t kSmallestSurge = 32;
 constexpr double kRise = 1.4;
+constexpr double kGrowth = 1.15;
+// Of its clock. A ledger in C takes a twentieth at 5,000 requests a second.
+constexpr double kHeavyShare = 0.125;
+// A reply that takes longer most likely waits for something that is no work for the hosts.
+constexpr Duration kLongestCalls = 1s;
 constexpr double kLeastLoad = 16;
 
 }  // namespace
@@ -54,11 +59,7 @@ std::optional<AdmissionBudget::Reason> AdmissionBudget::refusal(VirtualTime now)
     return reason_;
   }
   ++level_;
-  if (batches_.empty() || batches_.back().at <= now) {
-    batches_.push_back({now + tick_, admitted_});
-    while (now - batches_.front().at > kHistory) batches_.pop_front();
-  }
-  ++admitted_;
+  admitted_.add(1, now + tick_);
   return std::nullopt;
 }
 
@@ -118,16 +119,19 @@ double AdmissionBudget::depth() const {
 
 // One step up for a dearer reply and three down for a cheaper one settle where a quarter are
 // cheaper.
-void AdmissionBudget::on_reply(Duration work) {
+void AdmissionBudget::on_reply(Duration work, Duration took, VirtualTime now) {
   constexpr double kDown = 1 / (kPriceStep * kPriceStep * kPriceStep);
   ++replies_;
+  answers_.add(1, now);
+  work_ += (work - work_) / 16;
+  took_ += (std::min(took, kLongestCalls) - took_) / 16;
   price_ = std::max(kLowestPrice, price_ * (to_seconds(work) > price_ ? kPriceStep : kDown));
 }
 
 void AdmissionBudget::on_queue_stands(VirtualTime since, VirtualTime sampled_at) {
   if (queue_) return;
   const bool follows_another = by_guest_ && sampled_at - last_queue_gone_.at < kHistory;
-  queue_ = {.admitted = follows_another ? last_queue_gone_ : Total{since, admitted_before(since)},
+  queue_ = {.admitted = follows_another ? last_queue_gone_ : Total{since, admitted_.before(since)},
             .replies = {sampled_at, replies_}};
 }
 
@@ -135,7 +139,7 @@ void AdmissionBudget::on_queue_stands(VirtualTime since, VirtualTime sampled_at)
 // queue was long to begin with.
 void AdmissionBudget::on_queue_gone(VirtualTime sampled_at, VirtualTime now) {
   if (!queue_) return;
-  last_queue_gone_ = {sampled_at, admitted_};
+  last_queue_gone_ = {sampled_at, admitted_.total()};
   by_guest_ = {std::max({queue_->admitted.rate_until(last_queue_gone_),
                          queue_->replies.rate_until({sampled_at, replies_}), kLeastLoad}),
                now, kPeriodOfGuest};
@@ -148,7 +152,10 @@ VirtualTime AdmissionBudget::cut(double rate, Duration queued_for, VirtualTime n
   TERCET_CHECK(rate > 0);
   by_hosts_ = {rate, now, kSlowPeriodOfHosts};
   become_strict(now);
-  const double queued = admitted_ - admitted_before(now - queued_for);
+  const Duration in_calls = results_.since(now - kHistory) > 0 ? took_ : 0ns;
+  const double queued =
+      std::max<double>(admitted_.since(now - queued_for),
+                       admitted_.since(now - queued_for - in_calls) - rate * to_seconds(in_calls));
   level_ = depth() + queued;
   return round_up(now + std::chrono::duration_cast<Duration>(queued / rate * 1s), tick_);
 }
@@ -168,36 +175,38 @@ double AdmissionBudget::load(VirtualTime now) const {
   if (is_strict(now) && reason_ == Reason::kHosts) return rate_;
   double most = 0;
   for (Duration window = kShortestWindow; window <= kHistory; window *= 2) {
-    most = std::max(most, (admitted_ - admitted_before(now - window)) / to_seconds(window));
+    most = std::max(most, admitted_.since(now - window) / to_seconds(window));
   }
   return std::max(kLeastLoad, by_hosts_ ? std::min(most, by_hosts_->rate_at(now)) : most);
 }
 
 double AdmissionBudget::carried(Duration queued_for, VirtualTime now) const {
   TERCET_CHECK(queued_for < kHistory);
-  return (admitted_before(now - queued_for) - admitted_before(now - kHistory)) /
+  return (admitted_.before(now - queued_for) - admitted_.before(now - kHistory)) /
          to_seconds(kHistory);
 }
 
+double AdmissionBudget::recent_rate(VirtualTime now) const {
+  return admitted_.since(now - 2 * kShortestWindow) / to_seconds(2 * kShortestWindow);
+}
+
 bool AdmissionBudget::has_load_risen(VirtualTime now) const {
-  constexpr Duration kRecent = 2 * kShortestWindow;
-  return (admitted_ - admitted_before(now - kRecent)) / to_seconds(kRecent) >
-         kRise * carried(0ns, now);
+  return recent_rate(now) > kRise * carried(0ns, now);
 }
 
 bool AdmissionBudget::sees_a_surge(VirtualTime now) const {
-  const uint64_t recent = admitted_ - admitted_before(now - 2 * kShortestWindow);
-  return recent >= kSmallestSurge && has_load_risen(now) && batches_.back().at >= now;
+  return admitted_.since(now - 2 * kShortestWindow) >= kSmallestSurge && has_load_risen(now) &&
+         admitted_.since(now) > 0;
 }
 
-uint64_t AdmissionBudget::admitted_before(VirtualTime anchor) const {
-  if (batches_.empty() || batches_.back().at < anchor) return admitted_;
-  return std::ranges::lower_bound(batches_, anchor, {}, &Total::at)->count;
+bool AdmissionBudget::is_heavy_and_growing(VirtualTime now) const {
+  return recent_rate(now) * to_seconds(work_) > kHeavyShare &&
+         recent_rate(now) > kGrowth * carried(0ns, now);
 }
 
-uint64_t AdmissionBudget::admitted_before_batch_at(VirtualTime time) const {
-  const auto next = std::ranges::upper_bound(batches_, time, {}, &Total::at);
-  return next == batches_.begin() ? admitted_before(time) : std::prev(next)->count;
+// Results lag behind a rise of the requests, and so do the answers.
+double AdmissionBudget::inputs_per_request(VirtualTime now) const {
+  return 1 + results_.since(now - kHistory) / (answers_.since(now - kHistory) + 1.0);
 }
 
 }  // namespace tercet::protocol

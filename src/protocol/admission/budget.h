@@ -20,10 +20,10 @@
 // every half second, all are.
 #pragma once
 
-#include <deque>
 #include <optional>
 
 #include "common/base/time.h"
+#include "protocol/admission/recent_count.h"
 
 namespace tercet::protocol {
 
@@ -38,14 +38,20 @@ class AdmissionBudget {
   // In its place, for a request that is refused for another cause.
   void count_refusal(VirtualTime now);
 
-  // A reply has left, which took the guest at most this much of its own clock.
-  void on_reply(Duration work);
+  // A reply has left, which `took` so long by the guest's clock. At most `work` of that was
+  // computing.
+  void on_reply(Duration work, Duration took, VirtualTime now);
+  // Or a 202 in its place.
+  void on_acknowledged(VirtualTime now) { answers_.add(1, now); }
+  // The results of calls, as they are sealed.
+  void on_results(uint64_t count, VirtualTime anchor) { results_.add(count, anchor); }
   // The guest's own queue has stood since then, and nothing is admitted until it has gone.
   void on_queue_stands(VirtualTime since, VirtualTime sampled_at);
   void on_queue_gone(VirtualTime sampled_at, VirtualTime now);
 
-  // The hosts can run only `rate`, and may still have what was admitted in the last `queued_for`.
-  // Returns when they should have run that. Nothing is admitted until then.
+  // The hosts can run only `rate`, and may still have what was admitted in the last `queued_for`,
+  // and the results that earlier requests await. Returns when they should have run all that.
+  // Nothing is admitted until then.
   VirtualTime cut(double rate, Duration queued_for, VirtualTime now);
   void lift() { by_hosts_.reset(); }
   bool is_cut() const { return by_hosts_.has_value(); }
@@ -61,16 +67,20 @@ class AdmissionBudget {
   bool has_load_risen(VirtualTime now) const;
   // And whether those were many, and are still coming.
   bool sees_a_surge(VirtualTime now) const;
+  // Whether the guest computes enough to fill a host, and its load is still growing.
+  bool is_heavy_and_growing(VirtualTime now) const;
   // How long the bucket takes to empty, if it holds more than a strict one may. The hosts then
   // rightly have a queue.
   std::optional<Duration> burst_left(VirtualTime now) const;
   bool is_strict(VirtualTime now) const;
   VirtualTime refused_at() const { return refused_at_; }
-  // Running totals, by the anchors of the requests' batches. They reach back for a few seconds.
-  uint64_t admitted() const { return admitted_; }
-  uint64_t admitted_before(VirtualTime anchor) const;
-  // Leaves out the last batch up to `time`, which a replica that is there may still be running.
-  uint64_t admitted_before_batch_at(VirtualTime time) const;
+  // By the anchors of their batches.
+  const RecentCount& admitted() const { return admitted_; }
+  const RecentCount& results() const { return results_; }
+  // What a request has lately brought the hosts: itself, and the results of its calls.
+  double inputs_per_request(VirtualTime now) const;
+  // Whether its requests spend long waiting for calls.
+  bool awaits_calls() const { return took_ > 8 * tick_; }
 
  private:
   struct Limit {
@@ -91,6 +101,7 @@ class AdmissionBudget {
     Total replies;
   };
 
+  double recent_rate(VirtualTime now) const;
   void drain(VirtualTime now);
   void choose_rate(VirtualTime now);
   void become_strict(VirtualTime now);
@@ -111,9 +122,13 @@ class AdmissionBudget {
   bool is_strict_ = false;
   VirtualTime refused_at_;
 
-  uint64_t admitted_ = 0;
+  RecentCount admitted_;
+  RecentCount results_;
+  RecentCount answers_;
   uint64_t replies_ = 0;
-  std::deque<Total> batches_;  // Each recent anchor, and how many were admitted before it.
+  // Of recent replies, on average.
+  Duration work_{};
+  Duration took_{};
   std::optional<StandingQueue> queue_;
   Total last_queue_gone_;
 };

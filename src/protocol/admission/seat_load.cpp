@@ -14,7 +14,7 @@ constexpr Duration kLongQueue = 128ms;
 // Under a load that the seat has been running, a queue is most likely from one slow request or a
 // garbage collection. It is an overload only if it grows this long, or stands for so long.
 constexpr Duration kLongestPassingQueue = 512ms;
-constexpr Duration kQueuePassesWithin = 2s;
+constexpr Duration kQueuePassesWithin = 768ms;
 // Of an allowance. The queue grows on until the gateway has looked.
 constexpr Duration kMarginForCut = 85ms;
 constexpr Duration kQueuedShareSpan = 2s;
@@ -61,7 +61,7 @@ void SeatLoad::on_report(const Report& report, const Tolerance& tolerance, Virtu
   if (!report.queue || report.done < counts_from_) {
     spell_.reset();
   } else if (!spell_) {
-    spell_ = {now, report.done};
+    spell_ = {now, report.done, report.results};
   } else if (queue >= kShortestQueue && now - spell_->since >= 2 * kShortestQueue) {
     busy_at_ = now;
   }
@@ -72,7 +72,8 @@ void SeatLoad::measure(const Tolerance& tolerance, VirtualTime now) {
   if (!spell_ || last_.done < spell_->done_then + kFewestRequests) return;
   const Duration lasted = now - spell_->since;
   if (!is_overload(lasted, tolerance, now)) return;
-  capacity_ = (last_.done - spell_->done_then) / to_seconds(lasted);
+  capacity_ =
+      (last_.done - spell_->done_then + last_.results - spell_->results_then) / to_seconds(lasted);
   measured_until_ = now + kMeasureLasts;
 }
 
@@ -86,9 +87,10 @@ bool SeatLoad::is_overload(Duration lasted, const Tolerance& tolerance, VirtualT
     return judged >= std::max(kShortQueue, tolerance.allowance - kMarginForCut) && lasted > kStall;
   }
   if (queue < kShortQueue || now < excused_until_) return false;
-  if (spell_.value().has_load_risen) return lasted >= (queue >= kLongQueue ? 2 : 6) * kLongQueue;
-  const bool drains = 4 * queue < 3 * spell_->longest_queue;
-  return !drains && lasted >= (queue >= kLongestPassingQueue ? 2 * kLongQueue : kQueuePassesWithin);
+  const bool has_risen = spell_.value().has_load_risen;
+  if (!has_risen && 4 * queue < 3 * spell_->longest_queue) return false;
+  const bool is_long = queue >= (has_risen ? kLongQueue : kLongestPassingQueue);
+  return lasted >= (is_long ? 2 * kLongQueue : kQueuePassesWithin);
 }
 
 void SeatLoad::on_stall(Duration length, VirtualTime end) {
@@ -103,8 +105,8 @@ void SeatLoad::start_over(uint64_t admitted) {
   measured_until_ = {};
 }
 
-bool SeatLoad::can_run(double rate, VirtualTime now) const {
-  return !is_measured(now) || rate <= kMostUtilisation * capacity_;
+bool SeatLoad::can_run(double inputs_per_second, VirtualTime now) const {
+  return !is_measured(now) || inputs_per_second <= kMostUtilisation * capacity_;
 }
 
 }  // namespace tercet::protocol

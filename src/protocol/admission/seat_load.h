@@ -1,4 +1,5 @@
-// How many requests a second one seat can run, if that is fewer than it is given.
+// How many inputs a second one seat can run, if that is fewer than it is given. Requests and the
+// results of calls count alike: most of a payment's work is done when its results come.
 //
 // A seat's *queue* is the span of entries that it has saved and not yet run. While one stands the
 // seat is flat out, so what it gets done meanwhile is its capacity. A stall is no overload: nothing
@@ -17,7 +18,8 @@ namespace tercet::protocol {
 class SeatLoad {
  public:
   struct Report {
-    uint64_t done = 0;              // Of all the requests admitted so far.
+    uint64_t done = 0;              // Of all the requests admitted so far,
+    uint64_t results = 0;           // and of all the results.
     VirtualTime reached;            // How far it has run the guest.
     std::optional<Duration> queue;  // Empty if it has nothing left to run.
   };
@@ -40,7 +42,7 @@ class SeatLoad {
   // The share of the last few seconds in which a queue stood, but for the one before a cut.
   double queued_share() const { return queued_share_; }
   bool is_measured(VirtualTime now) const { return now < measured_until_; }
-  bool can_run(double rate, VirtualTime now) const;
+  bool can_run(double inputs_per_second, VirtualTime now) const;
   // When a queue last stood, however short it was.
   VirtualTime busy_at() const { return busy_at_; }
 
@@ -49,6 +51,7 @@ class SeatLoad {
   struct Spell {
     VirtualTime since;
     uint64_t done_then = 0;
+    uint64_t results_then = 0;
     Duration longest_queue{};
     bool has_load_risen = false;
   };

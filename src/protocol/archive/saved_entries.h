@@ -1,8 +1,11 @@
 // A run of a guest's saved entries, as it goes to archivers and into their files.
 //
 // The gateway packs it once for all of them. An archiver reads only the summary, and nothing
-// unpacks the entries until a replay. Requests are much alike, so that spares most of the bytes
-// too.
+// unpacks the entries until a replay.
+//
+// It is not compressed, though requests are much alike. A client could otherwise send guesses at
+// another client's card number or token, and whoever sees the lengths of the frames would learn
+// which guess matched. See journal/an-archive-that-is-not-compressed.md.
 
 #pragma once
 
@@ -13,11 +16,14 @@
 
 namespace tercet::archive {
 
+// So many packed bytes are worth a write of their own on an archiver, in place of two shared ones.
+constexpr size_t kLargeBatch = 32 << 10;
+
 struct PackedEntries {
   // Fails if any entry is damaged.
   Result<std::vector<protocol::Entry>> unpack() const;
 
-  bool is_compressed = false;
+  bool is_compressed = false;  // Only releases up to 0.3.0 set it.
   SharedBytes bytes;
   TERCET_FIELDS(is_compressed, bytes)
 };

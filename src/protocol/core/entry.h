@@ -32,12 +32,13 @@ struct Decision {
   TERCET_FIELDS(batch, time)
 };
 
-// It only goes down this list. Unless it is kNone, archivers may have the log, so calls wait for
-// them, even if an old or rebuilt etcd names none.
+// It never returns to kNone or kAwaited. Unless it is kNone, archivers may have the log, so calls
+// wait for them, even if an old or rebuilt etcd names none.
 enum class ArchiveStage : uint8_t {
   kNone = 0,
   kAwaited = 2,  // The guest is new, and takes no input until its archivers can replay it.
   kFed = 1,
+  kQuorate = 3,  // Most of a full set have had it, so it serves only with them. From format 6.
 };
 
 // Two logs that hold an entry of the same index and epoch are the same up to it.

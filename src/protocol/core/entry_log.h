@@ -27,14 +27,6 @@ class EntryLog {
   const Note& note(Index index) const { return lines_[offset(index)].note; }
   Note& note(Index index) { return lines_[offset(index)].note; }
 
-  // Whether any input was parked at the time of this entry, or of a later one.
-  bool has_parked_from(Index index) const {
-    for (index = std::max(index, first_); index <= last(); ++index) {
-      if ((*this)[index].parked.value > 0) return true;
-    }
-    return false;
-  }
-
   // The weight of the entries that are kept after `index`.
   size_t weight_after(Index index) const {
     if (index >= last() || empty()) return 0;

@@ -97,7 +97,7 @@ struct Admit {
   TERCET_FIELDS(proposes, first_undecided, last_decision)
 };
 
-// To a reserve, or to a standby of format 3, in place of Admit. It sends no outputs, hashes or
+// To a reserve, in place of Admit. It sends no outputs, hashes or
 // proposals in this session.
 struct StandBy {
   TERCET_FIELDS()

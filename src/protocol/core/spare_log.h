@@ -12,13 +12,10 @@
 
 #include <utility>
 
-#include "common/base/format_rules.h"
 #include "protocol/core/entry_log.h"
 #include "protocol/core/limits.h"
 
 namespace tercet::protocol {
-
-constexpr format_rules::Rule drops_spare_logs_by_order{Format::kFifth};
 
 template <class Note>
 class SpareLog {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "common/base/format_rules.h"
 #include "protocol/core/authenticator.h"
 
 namespace tercet::protocol {
@@ -12,18 +11,6 @@ namespace {
 constexpr size_t kMaxFetchedWeight = 4 << 20;
 // The guest runs meanwhile, and its outputs would wait behind more.
 constexpr size_t kMaxEarlierWeight = 256 << 10;
-
-// Whether the first batch from this entry on still has no decision. When a snapshot of that entry
-// has been agreed and stored, that is a sign of a seat that is down.
-bool waits_from(const FollowerLog& log, Index index) {
-  while (index <= log.last() && !log[index].is_batch()) ++index;
-  if (index > log.last()) return false;
-  for (Index later = index; later <= log.last(); ++later) {
-    const std::vector<Decision>& decisions = log[later].decisions;
-    if (!decisions.empty() && decisions.back().batch >= index) return false;
-  }
-  return true;
-}
 
 }  // namespace
 
@@ -113,12 +100,6 @@ void DurableLog::on_synced(Ticket ticket) {
   while (synced_ < entries_.last() && is_synced(entries_.note(synced_ + 1).ticket)) ++synced_;
 }
 
-bool DurableLog::may_be_lacked_before(Index index) const {
-  if (drops_spare_logs_by_order(entries_.format())) return first_lacked_ < index;
-  // Inputs are parked only while a seat is down, and that one has no such snapshot.
-  return entries_.has_parked_from(index) || waits_from(entries_, index);
-}
-
 void DurableLog::drop_spare_before(Index index) {
   first_lacked_ = index;
   index >= entries_.first() ? spare_.forget() : spare_.drop_before(index);
@@ -127,7 +108,7 @@ void DurableLog::drop_spare_before(Index index) {
 void DurableLog::start_from(const Checkpoint& snapshot) {
   snapshot_ = snapshot;
   if (snapshot.is_genesis() ? entries_.first() == 1 : entries_.contains(snapshot)) {
-    spare_.cut(entries_, snapshot.index, may_be_lacked_before(snapshot.index));
+    spare_.cut(entries_, snapshot.index, first_lacked_ < snapshot.index);
     synced_ = std::max(synced_, snapshot.index - 1);
     return;
   }

@@ -69,8 +69,6 @@ class DurableLog {
   void rewrite();
 
  private:
-  bool may_be_lacked_before(Index index) const;
-
   LogWriter& writer_;
   FollowerLog entries_;           // They start at `snapshot_`, when there is one.
   SpareLog<FollowerNote> spare_;  // What has been cut, and another seat may lack.

@@ -3,8 +3,8 @@
 // A sequencer hears from each seat when it has sent all that is due at a step's deadline. Three
 // things follow from those times:
 //
-//   - The second of them is when the step could have left. The cluster's deadline is chosen
-//     from that.
+//   - The second of them is when the step could have left. `tercet status` compares that with
+//     the deadline.
 //   - A seat that is often late while its peers are not leaves each slip to one neighbour on one of
 //     those. It should be replaced. If they are all late in turn, no other host would do better.
 //   - The slips that the guest would have had at other deadlines, and with any one host silent, are

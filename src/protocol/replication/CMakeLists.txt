@@ -1,1 +1,1 @@
-tercet_library(absl::flat_hash_map absl::inlined_vector tercet::protocol::meters)
+tercet_library(absl::flat_hash_map absl::inlined_vector tercet::protocol::archive tercet::protocol::meters)

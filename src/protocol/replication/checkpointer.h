@@ -3,6 +3,11 @@
 // Hashes go by time, since they bound how long a divergence can hide. Snapshots cost far more, and
 // go by how much log and work they would save a new replica.
 //
+// Until its first snapshot, a new replica starts the program afresh. A guest that fills 48 MiB as
+// it starts does that sooner than a copy of it could be fetched. So a large first snapshot is put
+// off, until the log or the work since the start calls for it, or minutes have passed. Guests that
+// start together then write at different times, and one that stops soon never writes at all.
+//
 // Neither is ordered faster than the hosts get it done. A checkpoint copies all of a guest's
 // untaken inputs, which can take a short host longer than the time between two. They would then
 // queue up without end, and the guest would never run again.
@@ -72,11 +77,13 @@ class Checkpointer {
   void withdraw(Slot slot);
 
  private:
-  void snapshot_at_once() { checkpoint_due_ = snapshot_due_ = VirtualTime{}; }
+  void snapshot_at_once() { checkpoint_due_ = snapshot_wanted_ = VirtualTime{}; }
   void note_run();
   // From a half to one.
   double draw(Index checkpoint) const;
   std::optional<VirtualTime> next_checkpoint() const;
+  bool puts_off_the_first() const;
+  std::optional<VirtualTime> snapshot_due() const;
   size_t most_log() const;
   VirtualTime soonest_snapshot() const;
   VirtualTime disks_free_at() const;
@@ -97,8 +104,9 @@ class Checkpointer {
   Index snapshot_ = 0;  // The last checkpoint that has one.
   VirtualTime snapshot_anchor_;
   double snapshot_share_ = draw(0);
-  std::optional<VirtualTime> snapshot_due_;
-  size_t log_weight_ = 0;  // Since then.
+  std::optional<VirtualTime> snapshot_wanted_;
+  std::optional<VirtualTime> first_run_;  // Since then,
+  size_t log_weight_ = 0;                 // like this.
   bool replay_is_long_ = false;
   bool keeps_much_ = false;
   bool is_upgrading_ = false;

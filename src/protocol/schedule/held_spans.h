@@ -8,8 +8,8 @@
 //
 //   1. A span is in the entry that grants its time, so no replica has run past it.
 //   2. A guest with an open call can measure a span. So for a guest on a schedule, both ends follow
-//      from counted slips, its own large bodies or its gateway's failure. Where entries cut a span
-//      does depend on the hosts, and replica::HeldClock hides that.
+//      from counted slips, its own large bodies, the Bystanders or its gateway's failure. Where
+//      entries cut a span does depend on the hosts, and replica::HeldClock hides that.
 #pragma once
 
 #include <array>
@@ -25,6 +25,7 @@ enum class HoldCause : uint8_t {
   kNoService,  // Results cannot be sealed: there is no quorum, or the guest is congested.
   kArchive,
   kReview,
+  kBystanders,
   kCount,
 };
 

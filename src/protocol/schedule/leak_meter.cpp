@@ -1,13 +1,11 @@
 #include "protocol/schedule/leak_meter.h"
 
-#include "common/base/check.h"
 #include "common/base/probe.h"
 #include "common/base/replication.h"
 
 namespace tercet::protocol {
 
-void LeakMeter::on_answer(LeakQuestion question, size_t seats, VirtualTime now, uint32_t sizes) {
-  TERCET_CHECK(sizes > 0);
+void LeakMeter::on_answer(LeakQuestion question, size_t seats, VirtualTime now) {
   History& history = histories_.at(static_cast<size_t>(question));
   history.close_answers += seats <= kQuorum;
   if (seats != 1) {
@@ -17,9 +15,8 @@ void LeakMeter::on_answer(LeakQuestion question, size_t seats, VirtualTime now, 
     return;
   }
   const size_t repeat = history.ones_in_a_row++ % (kHalfBitsForRepeats.size() + 1);
-  const int half_bits =
-      half_bits_for_sizes(sizes) + (repeat == 0 ? half_bits_for_position(history.close_answers)
-                                                : kHalfBitsForRepeats.at(repeat - 1));
+  const int half_bits = repeat == 0 ? half_bits_for_position(history.close_answers)
+                                    : kHalfBitsForRepeats.at(repeat - 1);
   history.close_answers = 0;
   ++count_.tries_with_one_copy;
   count_.half_bits += half_bits;

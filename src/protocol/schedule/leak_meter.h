@@ -29,9 +29,8 @@ class LeakMeter {
   explicit LeakMeter(const Timing& timing, const Tracer* tracer = nullptr)
       : timing_(timing), tracer_(tracer) {}
 
-  // On this tick, so many seats had done what was asked. If an answer of one also lets a host
-  // choose among several things that the guest can tell apart, `sizes` is their number.
-  void on_answer(LeakQuestion question, size_t seats, VirtualTime now, uint32_t sizes = 1);
+  // On this tick, so many seats had done what was asked.
+  void on_answer(LeakQuestion question, size_t seats, VirtualTime now);
   // Likewise, for a ReleaseGate's try on this rung.
   void on_try(LeakQuestion question, size_t seats, VirtualTime now, Rung tried);
   // For a look whose usual outcome is known beforehand. Any one host may have decided it, so each

@@ -23,7 +23,7 @@ void FollowerSupervisor::on_reassigned(const ProgressTracker::Change& change, Re
   for (const Slot slot : tracker_.slots()) {
     // Only a new session stops a seat from proposing.
     if (change.moved[slot] || change.unseated[slot]) dismiss(slot, now);
-    // The format has risen, so a standby that only ran along must catch up again and be admitted.
+    // A reserve that only ran along must catch up again and be admitted.
     if (slot == tracker_.joiner() && tracker_[slot].is_standing_by()) dismiss(slot, now);
     if (tracker_.is_standby(slot) && !tracker_[slot].is_admitted()) forget_votes(slot);
     if (!change.seated[slot]) continue;
@@ -61,7 +61,6 @@ void FollowerSupervisor::supervise(Slot slot, RealTime now) {
       return follower.order_rebuild(parts_.health.rebuild_order(slot, now), now);
     case Replicator::Due::kCaughtUp:
       if (tracker_.is_seat(slot) || slot == tracker_.joiner()) return admit(slot, now);
-      TERCET_PROBE("sequencer: a standby of format 3 is ready");
       return follower.stand_by(now);
     case Replicator::Due::kDismiss:
       return dismiss(slot, now);

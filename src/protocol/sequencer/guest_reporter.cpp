@@ -13,6 +13,9 @@ void GuestReporter::hear_demand(const Progress& progress, RealTime now) {
   const Lifecycle said = progress.demand.lifecycle;
   const auto says_so = [&](const GuestDemand& demand) { return demand.lifecycle == said; };
   if (said > lifecycle_ && tracker_.seats_agree(says_so)) lifecycle_ = said;
+  const uint32_t pages = progress.demand.snapshot_pages;
+  const auto has_those = [&](const GuestDemand& demand) { return demand.snapshot_pages >= pages; };
+  if (pages > most_pages_ && tracker_.seats_agree(has_those)) most_pages_ = pages;
   const uint64_t crashes = progress.demand.crashes.value;
   const auto has_seen = [&](const GuestDemand& demand) { return demand.crashes.value >= crashes; };
   if (crashes > crashes_ && tracker_.seats_agree(has_seen)) crashes_ = crashes;
@@ -82,6 +85,8 @@ GuestReport GuestReporter::report(const Standing& standing, const Details& detai
   report.has_snapshots =
       (tracker_.with_snapshots() & tracker_.quorum().seats) == tracker_.quorum().seats;
   report.snapshot_mib = tracker_.snapshot_mib();
+  if (report.snapshot_mib == 0)  // A large first snapshot is put off, but a fourth replica is not.
+    report.snapshot_mib = std::min<uint64_t>(uint64_t{most_pages_} * kPageSize >> 20, UINT16_MAX);
   report.is_slow_to_repeat = {now < slow_to_repeat_until_.value_or(now)};
   for (const Slot slot : tracker_.slots()) {
     if (tracker_.is_standby(slot)) {

@@ -57,6 +57,7 @@ class GuestReporter {
   const Parts parts_;
   Lifecycle lifecycle_ = Lifecycle::kStartingUp;
   uint64_t crashes_ = 0;
+  uint32_t most_pages_ = 0;  // That a snapshot would have had.
   std::optional<RealTime> slow_to_repeat_until_;
   std::optional<RealTime> paused_since_;
 };

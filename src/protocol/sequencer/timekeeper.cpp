@@ -42,14 +42,16 @@ void Timekeeper::set_clocks(Entry& entry, const CalendarVote& vote, Duration clo
                             unsigned slowdown) {
   const ClockSetting before = setting_;
   setting_.slowdown = slowdown;
-  // The vote below would correct only more than this.
-  if (const Duration skipped = std::exchange(skipped_at_start_, {}); skipped <= kTolerance)
-    setting_.calendar_origin += skipped;
+  // One calendar's word does for a small correction. A larger one is left to the vote below, which
+  // must then not pass it over for falling just short of the tolerance by the seats' calendars.
+  const Duration skipped = std::exchange(skipped_at_start_, {});
+  const Duration tolerance = skipped <= kTolerance ? kTolerance : kTolerance / 2;
+  if (skipped <= kTolerance) setting_.calendar_origin += skipped;
   if (const auto measured = std::exchange(measured_until_, std::nullopt)) {
     setting_.unmeasured += std::max(0ns, entry.anchor - *measured);
   }
   const WallTime expected = setting_.calendar_origin + clock_offset;
-  if (const Duration ahead = vote.outcome(expected) - expected; abs(ahead) > kTolerance) {
+  if (const Duration ahead = vote.outcome(expected) - expected; abs(ahead) > tolerance) {
     TERCET_PROBE("timekeeper: corrected the calendar");
     setting_.calendar_origin += ahead;
   }

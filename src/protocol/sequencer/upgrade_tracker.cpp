@@ -9,7 +9,7 @@ namespace tercet::protocol {
 Duration UpgradeTracker::beginning(Duration loading) {
   constexpr Duration kLongestStep = 4s;
   constexpr Duration kLongestPatience = 1s;
-  Duration allowed = kLeastNotice;
+  Duration allowed = 250ms;
   while (allowed < loading) allowed += std::min(allowed, kLongestStep);
   // So that the third seat too has most likely loaded it, and does not fall behind.
   return allowed + std::min(allowed, kLongestPatience);
@@ -70,10 +70,6 @@ void UpgradeTracker::look_at_snapshots() {
   if (!std::ranges::all_of(followers_.slots(), is_past)) return;
   settled_ = oldest_unsettled_->upgrade;
   oldest_unsettled_ = newest_.upgrade > settled_ ? std::optional(newest_) : std::nullopt;
-}
-
-bool UpgradeTracker::is_imminent_or_logged(RealTime now) const {
-  return !unlogged_ || (due_ && now + kLeastNotice >= *due_);
 }
 
 void UpgradeTracker::stamp(Entry& entry) const { entry.upgrade = SharedBytes(encode(*unlogged_)); }

@@ -30,16 +30,10 @@ class UpgradeTracker {
 
   // From when on an entry is to carry the order.
   std::optional<RealTime> due() const { return due_; }
-  // Whether the order is in the log, or soon due. When that turns true says no more of the hosts
-  // than due() does.
-  bool is_imminent_or_logged(RealTime now) const;
   void stamp(Entry& entry) const;
   uint64_t settled() const { return settled_; }
 
  private:
-  // due() is known at least this long ahead.
-  static constexpr Duration kLeastNotice = 250ms;
-
   struct Ending {
     uint64_t upgrade = 0;
     Index by = 0;

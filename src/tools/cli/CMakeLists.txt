@@ -21,6 +21,14 @@ endfunction()
 
 tercet_program(tercet ${PROJECT_BINARY_DIR})
 
+# A program in which guests may share several hosts. Under the placement rule, hosts with ten busy
+# replicas need 21 hosts and 70 guests, which is more than one machine can run. With the rule waived
+# they need three. That lets a neighbour learn from timing, so this is built only on request and is
+# never installed. It is for the benchmark `dense`: see journal/dense-traffic.md.
+file(GLOB placement ${PROJECT_SOURCE_DIR}/src/controller/placement/*.cpp)
+tercet_program(rule_waived ${PROJECT_BINARY_DIR}/rule-waived EXCLUDE_FROM_ALL ${placement})
+target_compile_definitions(rule_waived PRIVATE TERCET_WAIVE_PLACEMENT_RULE)
+
 # A sanitizer has an allocator of its own.
 if(NOT TERCET_SANITIZE)
   find_library(TERCET_MIMALLOC NAMES libmimalloc.so.2 REQUIRED)

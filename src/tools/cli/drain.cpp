@@ -2,6 +2,7 @@
 
 #include "tools/cli/commands.h"
 #include "tools/command/common.h"
+#include "tools/fleet/archiver_advice.h"
 #include "tools/fleet/draining.h"
 #include "tools/fleet/selection.h"
 
@@ -22,6 +23,7 @@ Result<std::vector<std::string>> hosts_to_drain(const client::Cluster& cluster,
     const Result<api::ClusterView> status = cluster.status();
     TERCET_TRY(status);
     TERCET_TRY(options.selection.check(*status));
+    if (!options.undo) TERCET_TRY(fleet::check_archivers_may_restart(*status, options.selection));
     for (const api::HostView& host : status->hosts) {
       const bool is_named = std::ranges::count(options.hosts, host.id) > 0;
       if (options.selection.has(host) && !is_named) hosts.push_back(host.id);

@@ -73,7 +73,7 @@ void add_fleet(Command root) {
   Command command = root.subcommand(
       "fleet", "Turn one file of zones, machines and roles into a folder for each machine");
   auto& options = command.keep<FleetArguments>();
-  command.option("INVENTORY", &options.inventory, "A TOML file: see docs/inventory.md").required();
+  command.option("INVENTORY", &options.inventory, "A TOML file: see docs/cluster.md").required();
   command.option("--out", &options.folder, "For the folders and the keys. Use it again after edits")
       .value_name("DIR")
       .not_empty()

@@ -7,6 +7,7 @@
 
 #include "common/base/clock.h"
 #include "tools/cli/commands.h"
+#include "tools/cli/forced_recovery.h"
 #include "tools/command/common.h"
 #include "tools/launch/local_cluster.h"
 
@@ -125,8 +126,8 @@ void print_report(const api::RebuildView& report) {
   }
   if (tenants.empty()) return;
   fmt::print(
-      "Tenants' tokens were lost with etcd, and their quotas may have been. Run `tercet token` for "
-      "{}.\n",
+      "Tenants' tokens and quotas come back from the archivers. If there are none, or their disks "
+      "were lost too, run `tercet token` for {}.\n",
       fmt::join(tenants, ", "));
 }
 
@@ -140,6 +141,12 @@ Result<> rebuild(const client::Cluster& cluster, const RebuildArguments& options
   options.json ? print_json(*report) : print_report(*report);
   std::fflush(stdout);
 
+  for (const api::RebuiltGuestView& guest : report->guests) {
+    if (!guest.forced || guest.outcome != "rebuilt") continue;
+    const Result<std::string> outcome = finish_forced_recovery(cluster, guest.name);
+    TERCET_TRY(outcome);
+    fmt::print(options.json ? stderr : stdout, "{}\n", *outcome);
+  }
   TERCET_TRY(check_recovered(cluster, *report));
   const size_t refused =
       std::ranges::count(report->guests, "refused", &api::RebuiltGuestView::outcome);

@@ -1,12 +1,16 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "cluster/api/names.h"
 #include "tools/cli/commands.h"
 #include "tools/command/common.h"
+#include "tools/fleet/archiver_advice.h"
 #include "tools/fleet/status_summary.h"
+#include "tools/tenant/commands.h"
+#include "tools/tenant/shards.h"
 
 namespace tercet::cli {
 namespace {
@@ -42,11 +46,11 @@ std::string describe_replicas(const api::GuestView& guest) {
 }
 
 void print_nodes(const api::ClusterView& status) {
-  Table table = {{"NODE", "ROLE", "MACHINE", "PID", "STATE", "WORK"}};
+  Table table = {{"NODE", "ROLE", "MACHINE", "PID", "RELEASE", "STATE", "WORK"}};
   const auto add = [&](const api::NodeView& node, const char* role, std::string work) {
-    table.push_back({node.id, role,
-                     node.zone.empty() ? node.machine : node.zone + "/" + node.machine,
-                     std::to_string(node.pid), node.state, std::move(work)});
+    table.push_back(
+        {node.id, role, node.zone.empty() ? node.machine : node.zone + "/" + node.machine,
+         std::to_string(node.pid), fleet::release_of(node), node.state, std::move(work)});
   };
   for (const auto& node : status.controllers) {
     add(node, "controller", node.leader ? "leader" : "standby");
@@ -70,6 +74,27 @@ void print_nodes(const api::ClusterView& status) {
 std::string describe(const std::optional<LeakBound>& bound) {
   if (!bound) return "no bound";
   return fmt::format("{:.0f} bits + {:.3g} bit/s", bound->burst_bits, bound->bits_per_second);
+}
+
+// One guest's need may come from its own work, and a need that leads to no debt does no harm.
+void warn_of_a_short_deadline(const api::ClusterView& status) {
+  constexpr double kBitsOfADebtor = kDebtBands.front().bits / 2.0;
+  std::vector<double> needs;
+  size_t measured = 0;
+  bool is_paid_for = false;
+  for (const api::GuestView& guest : status.guests) {
+    measured += guest.deadline_needed_ms > 0;
+    if (guest.deadline_needed_ms <= guest.deadline_ms) continue;
+    needs.push_back(guest.deadline_needed_ms);
+    is_paid_for |= guest.bits_owed > kBitsOfADebtor || guest.rung > 0;
+  }
+  if (!is_paid_for || 2 * needs.size() <= measured) return;
+  std::ranges::sort(needs);
+  fmt::print(
+      "The deadline is too short for these machines: {} of {} guests at work need more, typically "
+      "{:.0f} ms. Restart the controllers with a longer --deadline, which `tercet deadline` "
+      "measures.\n\n",
+      needs.size(), measured, std::ceil(needs[needs.size() / 2]));
 }
 
 void print_leaks(const api::ClusterView& status) {
@@ -97,6 +122,7 @@ void print_leaks(const api::ClusterView& status) {
                       fmt::to_string(fmt::join(kinds, ", "))});
   }
   print_table(guests);
+  warn_of_a_short_deadline(status);
 
   Table tenants = {{"TENANT", "GUESTS", "SHARES", "FREE SHARES IN DEBT", "ONE HOST TELLS AT MOST"}};
   for (const api::QuotaView& quota : status.quotas) {
@@ -107,10 +133,14 @@ void print_leaks(const api::ClusterView& status) {
   print_table(tenants);
 }
 
+// A leader of the last release names no hold.
+bool is_being_stopped(const api::GuestView& guest) {
+  return guest.stopping || guest.hold == "draining" || guest.hold == "stopping";
+}
+
 std::string state_of(const api::GuestView& guest) {
-  if (guest.awaits_review && guest.state == "serving")
-    return guest.stopping ? "stopping" : "in review";
-  return guest.state;
+  if (!guest.awaits_review || guest.state != "serving") return guest.state;
+  return is_being_stopped(guest) ? "stopping" : "in review";
 }
 
 void print_guests(const api::ClusterView& status) {
@@ -122,7 +152,7 @@ void print_guests(const api::ClusterView& status) {
                      std::to_string(guest.replies), std::to_string(guest.late_medians),
                      std::to_string(guest.missed_ticks), std::to_string(guest.rebuilds),
                      guest.url});
-    for_tenant.push_back({guest.name, guest.state, guest.url});
+    for_tenant.push_back({guest.name, state_of(guest), guest.url});
   }
   print_table(status.is_for_tenant() ? for_tenant : table);
   if (!status.is_for_tenant()) print_leaks(status);
@@ -130,6 +160,13 @@ void print_guests(const api::ClusterView& status) {
   for (const api::GuestView& guest : status.guests) {
     if (!guest.reason.empty())
       fmt::print("{} is {}: {}\n", guest.name, state_of(guest), guest.reason);
+    if (guest.hold == "salvage") {
+      fmt::print("{0} takes no request until the operator's `tercet recover {0} --force` ends.\n",
+                 guest.name);
+    } else if (guest.awaits_review && !is_being_stopped(guest)) {
+      fmt::print("{0} takes no request until you release it: see `tercet calls {0}`.\n",
+                 guest.name);
+    }
     if (guest.slowed) {
       fmt::print(
           "{0} is slowed, since its work takes longer than its clock says: see `tercet usage "
@@ -140,6 +177,13 @@ void print_guests(const api::ClusterView& status) {
       fmt::print("{} uses {}% of its --data-mib{}: delete some data, or raise that.\n", guest.name,
                  guest.data_used_percent, guest.store_full ? ", and its store is full" : "");
     }
+    if (!guest.waiting.empty()) fmt::print("{} {}.\n", guest.name, guest.waiting);
+    if (guest.crashes_that_dropped_work > 0 || guest.dropped_results > 0) {
+      fmt::print(
+          "{0} has dropped work with its memory. Crashes that did so: {1}. Results of calls that "
+          "it may not have booked: {2}. `tercet logs {0}` names those calls.\n",
+          guest.name, guest.crashes_that_dropped_work, guest.dropped_results);
+    }
     warn_if_without_standby(guest, stdout);
     if (guest.displaced) {
       fmt::print("{} shares gateway {} with other tenants, though {} has one of its own.\n",
@@ -149,7 +193,27 @@ void print_guests(const api::ClusterView& status) {
       fmt::print("{} last diverged on {}, and was outvoted.\n", guest.name, guest.last_diverged);
     }
   }
+  fmt::print("{}", describe_missing_shards(status.guests));
   if (status.guests.empty()) fmt::print("No guests. `tercet deploy NAME FILE.wasm` starts one.\n");
+}
+
+// These come from the gateways. In the leader's status, they would show when it hears reports,
+// which a host can choose. Each is one of the 50 requests that a tenant may make in a second.
+void print_holds_and_feeds(const client::Cluster& cluster, const api::ClusterView& status) {
+  constexpr size_t kMostGuestsAsked = 10;
+  const bool shows_holds = status.is_for_tenant() && status.guests.size() <= kMostGuestsAsked;
+  size_t asked = 0;
+  for (const api::GuestView& guest : status.guests) {
+    const bool is_serving = guest.state == "serving";
+    if (guest.feed.empty() ? !shows_holds || !is_serving : !is_serving && guest.state != "halted")
+      continue;
+    if (++asked > kMostGuestsAsked)
+      return fmt::print("`tercet usage NAME` shows the other guests' feeds.\n");
+    const Result<api::UsageView> usage = cluster.call(api::verbs::kUsage, guest.name);
+    if (!usage) return;  // Each of the others might take as long to fail.
+    if (shows_holds) print_holds(guest.name, *usage);
+    print_feed(guest.name, *usage);
+  }
 }
 
 void print_spare_room(const api::ClusterView& status) {
@@ -209,19 +273,30 @@ void print_upgrade_under_way(const api::ClusterView& status) {
   sort(status.gateways);
   sort(status.archivers);
   sort(status.hosts);
-  if (ahead == 0 || behind.empty()) return;
-  fmt::print("The cluster keeps format {} until these run the new release, or are forgotten: {}.\n",
-             status.format, fmt::join(behind, " "));
+  if (ahead == 0) return;
+  std::string_view awaited = "run the new release";
+  if (behind.empty()) {
+    awaited = "archivers are up";
+    for (const api::ArchiverView& archiver : status.archivers) {
+      if (archiver.state != "up") behind.push_back(archiver.id);
+    }
+  }
+  if (behind.empty()) return;
+  fmt::print("The cluster keeps format {} until these {}, or are forgotten: {}.\n", status.format,
+             awaited, fmt::join(behind, " "));
 }
 
 void print_archive_lags(const api::ClusterView& status) {
+  for (const std::string& line : fleet::advise_on_archivers(status)) fmt::print("{}\n", line);
   for (const api::GuestView& guest : status.guests) {
     if (fleet::lacks_archivers(status, guest))
       fmt::print("{} has no archivers, so a lost site would lose it. Start most of a set.\n",
                  guest.name);
     if (guest.archive.lag_ms < 2000) continue;
-    fmt::print("The archive is {:.0f} s behind {}, whose calls wait. See the archivers {}.\n",
-               guest.archive.lag_ms / 1000, guest.name, fmt::join(guest.archive.behind, ", "));
+    fmt::print(
+        "The archive is {:.0f} s behind {}, whose calls wait. See the archivers {}. If they are "
+        "full, give them room, or restart them in turn with a shorter --keep-stopped.\n",
+        guest.archive.lag_ms / 1000, guest.name, fmt::join(guest.archive.behind, ", "));
   }
 }
 
@@ -273,7 +348,7 @@ void add_status(Command root) {
     if (!json) {
       if (!status->is_for_tenant()) {
         fmt::print("{}", fleet::summarize_status(*status));
-        const auto faults = fleet::find_etcd_faults(cluster, *status);
+        const auto faults = fleet::find_etcd_faults(cluster);
         for (const std::string& fault : faults.value_or(std::vector<std::string>()))
           fmt::print("{}\n", harmless(fault));
         print_spare_room(*status);
@@ -282,6 +357,7 @@ void add_status(Command root) {
       }
       print_nodes(*status);
       print_guests(*status);
+      print_holds_and_feeds(cluster, *status);
       print_yields(*status);
       print_upgrade_under_way(*status);
       print_kept_replicas(*status);

@@ -92,12 +92,15 @@ void add_up(Command root) {
   command
       .option(
           "--archivers", &options.size.archivers,
-          fmt::format("0, 1, or sets of three: {} if not given", *launch::kDefaultSize.archivers))
+          fmt::format("Sets of three: {} if not given. 1 is less safe, and 0 is only for measuring",
+                      *launch::kDefaultSize.archivers))
       .between(0, 300);
   command
       .option("--gateway-for", &options.size.dedicated_to,
               "Add a gateway that serves only this tenant")
       .value_name("TENANT");
+  command.flag("--shared-disk", options.settings.shared_disk,
+               "A stall of the disk is no slip, so tenants can signal through it without limit");
   command.flag("--machine-code", options.settings.machine_code,
                "Hosts that start from now on compile their guests; =false ends that");
   command.flag("--detach", options.detach, "Return once all are ready, and leave them running");

@@ -65,17 +65,24 @@ std::vector<Question> ask_who_leads(const std::vector<std::string>& controllers,
   return questions;
 }
 
-// What was not chosen is left to the cluster, whose version may have other defaults.
+void erase_usual(json::Value& choices, const json::Value& usual) {
+  auto* members = std::get_if<json::Object>(&choices.held);
+  if (!members) return;
+  std::erase_if(*members, [&](const auto& member) {
+    const json::Value* other = usual.find(member.first);
+    return other && json::print_value(*other, false) == json::print_value(member.second, false);
+  });
+  for (auto& [name, value] : *members) {
+    if (const json::Value* other = usual.find(name)) erase_usual(value, *other);
+  }
+}
+
+// What was not chosen is left to the cluster, whose version may have other defaults, or may not
+// know that setting.
 template <class Settings>
 json::Value choices_of(const Settings& deployment) {
-  const auto usual = std::get<json::Object>(json::to_value(Settings{}).held);
   json::Value choices = json::to_value(deployment);
-  std::erase_if(std::get<json::Object>(choices.held), [&](const auto& member) {
-    return std::ranges::any_of(usual, [&](const auto& other) {
-      return other.first == member.first &&
-             json::print_value(other.second, false) == json::print_value(member.second, false);
-    });
-  });
+  erase_usual(choices, json::to_value(Settings{}));
   return choices;
 }
 

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <csignal>
 #include <optional>
+#include <system_error>
 
 #include "common/base/overloaded.h"
 
@@ -154,9 +155,15 @@ Command Command::sibling(const std::string& name) const {
 
 void Command::action(std::function<Result<>()> run) {
   app_->callback([run = std::move(run), app = app_] {
-    const Result<> outcome = run();
+    Result<> outcome;
+    try {
+      outcome = run();
+    } catch (const std::system_error&) {  // Which is how fmt reports a failed write.
+      if (!std::ferror(stdout)) throw;
+    }
+    if ((std::fflush(stdout) != 0 || std::ferror(stdout)) && outcome)
+      outcome = fail("cannot write its output");
     if (outcome) return;
-    std::fflush(stdout);
     fmt::print(stderr, "tercet {}: {}\n", app->get_name(), outcome.error().message);
     throw CLI::RuntimeError(1);
   });

@@ -96,10 +96,9 @@ void add_pacing_options(Command command, api::Pacing& pacing) {
   add("--tick", pacing.tick_ms, usual.tick, "How often inputs are sealed");
   add("--delay", pacing.delay_ms, usual.delay, "From a batch's sealing to its anchor");
   add("--grace", pacing.grace_ms, usual.grace,
-      "How late a seat may be in logging, and still propose the anchor");
-  command.option("--deadline", Command::Milliseconds{&pacing.deadline_ms},
-                 "Fixes the time from a step to the release of its outputs, which the cluster "
-                 "otherwise measures for itself");
+      "How late a seat may log and still propose the anchor. The schedule adds 2 s");
+  add("--deadline", pacing.deadline_ms, usual.deadline,
+      "From a step to the release of its outputs");
   command.option(
       "--slip-burst", &pacing.slip_burst,
       fmt::format(
@@ -133,7 +132,7 @@ void add_limit_options(Command command, api::DeployRequest& guest) {
   command.option("--bandwidth-mib", &guest.bandwidth_mib, "MiB per second, each way; more wait");
   command.option("--key-limit", &guest.key_limit, "How many idempotency keys keep their replies");
   command.option("--key-history", &guest.key_history,
-                 "Room for older keys, which get 410. A UUIDv7 needs none");
+                 "Room reserved for older keys. From the default up, it grows to 100 million");
   command.option("--key-lifetime", Command::Units{&guest.key_lifetime_s, 1s},
                  "For how long keys are remembered");
 }

@@ -1,4 +1,4 @@
-// The operator's one file of zones, machines and roles. docs/inventory.md describes it.
+// The operator's one file of zones, machines and roles. docs/cluster.md describes it.
 #pragma once
 
 #include <functional>

@@ -10,7 +10,16 @@ namespace tercet::fleet {
 namespace {
 
 // From a node's first port. etcd's second is for its peers.
-enum PortOffset : uint8_t { kMainPort, kAdminPort, kProxyPort, kRelayPort };
+enum PortOffset : uint8_t {
+  kMainPort,
+  kAdminPort,
+  kProxyPort,
+  kRelayPort,
+  kBystanderPort = kProxyPort
+};
+
+// On ten virtual machines the second copy had a p99 of 14 ms, and 21 ms were missed too often.
+constexpr std::string_view kDeadlineBetweenMachines = "25ms";
 
 uint32_t first_port(const InventoryNode& node) {
   const uint32_t earlier = node.number - 1;
@@ -57,6 +66,26 @@ std::vector<std::string> choose_proxies(const FleetInventory& inventory,
   return !former.empty() && still_there == former.size() ? former : chosen;
 }
 
+bool spans_machines(const FleetInventory& inventory) {
+  return std::ranges::any_of(inventory.nodes, [&](const InventoryNode& node) {
+    return node.address != inventory.nodes.front().address &&
+           !net::is_loopback(net::HostPort{node.address, 1}.address());
+  });
+}
+
+// As controller::TimingKeeper will find.
+bool has_bystanders(const FleetInventory& inventory) {
+  std::set<std::string> machines;
+  for (const InventoryNode& node : inventory.with_role(Role::kController)) {
+    if (node.option_or("no-bystander", "") != "true") machines.insert(node.identity.machine);
+  }
+  for (const Role role : {Role::kHost, Role::kGateway, Role::kArchiver}) {
+    for (const InventoryNode& node : inventory.with_role(role))
+      machines.erase(node.identity.machine);
+  }
+  return machines.size() > 1;
+}
+
 std::vector<std::string> flags_for_etcd(const InventoryNode& node, const FleetContacts& contacts) {
   const std::string peer_url = url_at(node.address, node, kAdminPort);
   std::vector<std::string> flags =
@@ -87,6 +116,13 @@ std::vector<std::string> flags_for_node(const InventoryNode& node, const FleetCo
   if (node.identity.role != Role::kHost) {
     for (const std::string& url : contacts.etcd_clients) add("etcd", url);
   }
+  if (node.identity.role == Role::kController) {
+    if (!contacts.has_archivers) flags.emplace_back("--no-archive");
+    add("bystander", port_at(node.listen, node, kBystanderPort));
+    if (contacts.needs_longer_deadline && !node.options.contains("deadline"))
+      add("deadline", kDeadlineBetweenMachines);
+    return flags;
+  }
   if (node.identity.role != Role::kGateway) {
     add("data-dir", kDataFolder);
     return flags;
@@ -116,6 +152,10 @@ FleetContacts FleetContacts::of(const FleetInventory& inventory, const FleetCont
   for (const InventoryNode& node : inventory.with_role(Role::kController)) {
     contacts.controllers.push_back(port_at(node.address, node, kMainPort));
   }
+  contacts.has_archivers = !inventory.with_role(Role::kArchiver).empty();
+  contacts.needs_longer_deadline = former.controllers.empty()
+                                       ? spans_machines(inventory) && !has_bystanders(inventory)
+                                       : former.needs_longer_deadline;
   contacts.proxies = choose_proxies(inventory, former.proxies);
   return contacts;
 }

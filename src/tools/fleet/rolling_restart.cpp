@@ -10,7 +10,7 @@
 
 #include "cluster/records/records.h"
 #include "common/base/clock.h"
-#include "common/base/format_rules.h"
+#include "tools/fleet/archiver_advice.h"
 #include "tools/fleet/draining.h"
 #include "tools/fleet/status_summary.h"
 
@@ -35,35 +35,14 @@ Result<> check_whole(const client::Cluster& cluster) {
     return fail("the archiver {} is behind {}", guest.archive.behind.front(), guest.name);
   }
   for (const api::ArchiverView& archiver : status->archivers) {
+    if (!archiver.counts) return fail("{}", advise_on_restarted(*status, archiver));
     if (archiver.refilling)
       return fail("the archiver {} has yet to fetch its set's stopped guests", archiver.id);
   }
-  const auto faults = find_etcd_faults(cluster, *status);
+  const auto faults = find_etcd_faults(cluster);
   TERCET_TRY(faults);
   if (!faults->empty()) return fail("{}", faults->front());
   return {};
-}
-
-bool is_of_format_3(const api::NodeView& node) {
-  return !format_rules::sends_calls_at_most_once(Format{node.newest_format});
-}
-
-// A gateway of format 3 sends the open calls of each guest that it is given again, and only a newer
-// controller keeps guests from it.
-bool could_repeat_calls(const api::ClusterView& status, const std::string& restarted) {
-  const auto loses_guests = [&](const api::GatewayView& gateway) {
-    const auto is_old_heir = [&](const api::GatewayView& other) {
-      return other.id != gateway.id && is_of_format_3(other);
-    };
-    return gateway.machine == restarted && std::ranges::any_of(status.gateways, is_old_heir) &&
-           std::ranges::count(status.guests, gateway.id, &api::GuestView::gateway) > 0;
-  };
-  const auto stays_to_guard = [&](const api::ControllerView& controller) {
-    return controller.machine != restarted && !is_of_format_3(controller);
-  };
-  return std::ranges::any_of(status.controllers, is_of_format_3) &&
-         std::ranges::none_of(status.controllers, stays_to_guard) &&
-         std::ranges::any_of(status.gateways, loses_guests);
 }
 
 class MachineRestart {
@@ -99,12 +78,6 @@ class MachineRestart {
   Result<> find_nodes() {
     Result<api::ClusterView> status = cluster_.status();
     TERCET_TRY(status);
-    if (could_repeat_calls(*status, machine_)) {
-      return fail(
-          "a controller of format 3 would give its gateway's guests to one that sends their open "
-          "calls again. Upgrade the controllers first, by hand: see docs/rolling-upgrades.md");
-    }
-    if (has_current_leader(*status)) drain_ = api::verbs::kDrainForRoll;
     own_ = std::move(*status);
     const auto is_elsewhere = [&](const api::NodeView& node) { return node.machine != machine_; };
     std::erase_if(own_.hosts, is_elsewhere);
@@ -145,7 +118,8 @@ class MachineRestart {
 
   Result<> drain_and_restart() const {
     if (!to_empty_.empty()) plan_.on_progress(fmt::format("Draining {}.", machine_));
-    for (const std::string& host : to_drain_) TERCET_TRY(cluster_.call(drain_, host));
+    for (const std::string& host : to_drain_)
+      TERCET_TRY(cluster_.call(api::verbs::kDrainForRoll, host));
     TERCET_TRY(await_drained(cluster_, to_empty_, plan_.patience));
     TERCET_TRY(await_whole());
     const Result<Incarnations> before = incarnations();
@@ -163,7 +137,6 @@ class MachineRestart {
   api::ClusterView own_;  // With only this machine's nodes.
   std::vector<std::string> to_empty_;
   std::vector<std::string> to_drain_;
-  api::ApiVerb<api::NoBody> drain_ = api::verbs::kDrain;
 };
 
 }  // namespace
@@ -201,14 +174,10 @@ Result<size_t> roll(const client::Cluster& cluster, const RollPlan& plan) {
   uint8_t of_controllers = 0;
   for (const api::ControllerView& controller : status->controllers)
     of_controllers = std::max(of_controllers, controller.newest_format);
-  const auto others = std::ranges::stable_partition(in_order, [&](const auto& place) {
+  std::ranges::stable_partition(in_order, [&](const auto& place) {
     return std::ranges::any_of(status->controllers, [&](const api::ControllerView& controller) {
-      return controller.machine == place.second &&
-             (controller.newest_format < of_controllers || is_of_format_3(controller));
+      return controller.machine == place.second && controller.newest_format < of_controllers;
     });
-  });
-  std::stable_partition(in_order.begin(), others.begin(), [&](const auto& place) {
-    return !could_repeat_calls(*status, place.second);
   });
   for (const auto& [zone, machine] : in_order) {
     const Result<> outcome = MachineRestart(cluster, plan, machine).run();

@@ -105,6 +105,16 @@ std::string describe_controllers(const api::ClusterView& status) {
          (leader == status.controllers.end() ? "" : "; " + leader->id + " leads");
 }
 
+// Empty unless they differ.
+std::string describe_releases(const api::ClusterView& status) {
+  std::map<std::string, size_t> counts;
+  for (const api::NodeView& node : all_nodes(status)) ++counts[release_of(node)];
+  Phrases releases;
+  for (const auto& [release, count] : counts)
+    releases.push_back(fmt::format("{} on {}", count, release));
+  return releases.size() > 1 ? abridge(releases) : "";
+}
+
 std::string describe_silence(const api::ClusterView& status) {
   constexpr double kLongestUsualMs = 2000;
   if (status.etcd_silence_ms < kLongestUsualMs) return "";
@@ -122,19 +132,16 @@ std::string describe_records(const api::ClusterView& status) {
 
 }  // namespace
 
+std::string release_of(const api::NodeView& node) {
+  return node.release.empty() ? "<0.4.0" : node.release;
+}
+
 bool lacks_archivers(const api::ClusterView& status, const api::GuestView& guest) {
   return guest.archive.archivers.empty() && guest.state != "quarantined" &&
          !(status.archivers.empty() && guest.archive.behind.empty());
 }
 
-bool has_current_leader(const api::ClusterView& status) {
-  return std::ranges::any_of(status.controllers, [](const api::ControllerView& controller) {
-    return controller.leader && controller.newest_format >= number_of(Format::kFifth);
-  });
-}
-
-Result<std::vector<std::string>> find_etcd_faults(const client::Cluster& cluster,
-                                                  const api::ClusterView& status) {
+Result<std::vector<std::string>> find_etcd_faults(const client::Cluster& cluster) {
   const auto list_faults = [](const auto& members) {
     Phrases faults;
     for (const auto& member : members) {
@@ -143,8 +150,7 @@ Result<std::vector<std::string>> find_etcd_faults(const client::Cluster& cluster
     }
     return faults;
   };
-  return has_current_leader(status) ? cluster.call(api::verbs::kEtcdHealth).map(list_faults)
-                                    : cluster.call(api::verbs::kEtcdCredentials).map(list_faults);
+  return cluster.call(api::verbs::kEtcdHealth).map(list_faults);
 }
 
 std::string summarize_status(const api::ClusterView& status) {
@@ -166,6 +172,7 @@ std::string summarize_status(const api::ClusterView& status) {
       {"Gateways:", status.gateways.empty() ? "none" : count_states(status.gateways, "up")},
       {"Archivers:", count_states(status.archivers, "up")},
       {"Controllers:", describe_controllers(status)},
+      {"Releases:", describe_releases(status)},
       {"etcd:", describe_silence(status)},
       {"etcd:", describe_records(status)},
       {"Down:", name_nodes(all_nodes(status), is_down)},

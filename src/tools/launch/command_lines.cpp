@@ -65,7 +65,9 @@ CommandLine for_node(const fs::path& folder, const Layout& layout, const Place& 
   line.add_if(true, "allow-inject");
 
   if (place.role == "controller") {
-    line.add("data-dir", (folder / "controllers" / place.id()).string());
+    line.add_if(layout.all("archiver").empty(), "no-archive");
+    if (settings.shared_disk)
+      line.add("shared-disk", (folder / "bystanders" / place.id()).string());
     for (const std::string& origin : settings.tenant_calls) line.add("tenant-call", origin);
     for (const std::string& domain : settings.tenant_domains) line.add("tenant-domain", domain);
     line.add_milliseconds("tick", settings.pacing.tick_ms);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "cluster/records/records.h"
-#include "common/base/format_rules.h"
 #include "tools/launch/ports.h"
 
 namespace tercet::launch {
@@ -31,6 +30,7 @@ Result<bool> ClusterSettings::amend(const ClusterSettings& asked, const WasGiven
   TERCET_TRY(keep("--s3-url", &ClusterSettings::s3_url));
   TERCET_TRY(keep("--call-proxy", &ClusterSettings::call_proxy));
   if (was_given("--machine-code")) machine_code = asked.machine_code;
+  TERCET_TRY(keep("--shared-disk", &ClusterSettings::shared_disk));
 
   // Each of the rest is empty unless it was given.
   bool changed = false;
@@ -85,12 +85,13 @@ Result<> Layout::grow_to(const Size& size, const std::filesystem::path& folder) 
     TERCET_TRY(grow("gateway", 1, 1, tenant));
   }
   TERCET_TRY(grow("host", size.hosts, kDefaultSize.hosts));
-  const bool is_archived_unasked =
-      places.empty() && format_rules::has_archive(Format{known_formats().newest});
-  const uint32_t archivers =
-      size.archivers.value_or(is_archived_unasked ? *kDefaultSize.archivers : 0);
-  if (archivers > 1 && (archivers % 3 != 0 || all("archiver").size() == 1))
-    return fail("a cluster has one archiver for good, or sets of three");
+  // The folder of a lost site's lone archiver could pass for the last of three.
+  const auto has_folder = [&](const char* id) { return exists(folder / "archive" / id); };
+  const bool was_alone = has_folder("a1") && !has_folder("a2") && !has_folder("a3");
+  const uint32_t usual_archivers = was_alone ? 1 : *kDefaultSize.archivers;
+  const uint32_t archivers = size.archivers.value_or(places.empty() ? usual_archivers : 0);
+  if (archivers > 1 && archivers % 3 != 0)
+    return fail("a cluster has one archiver, or sets of three");
   if (size.archivers == 0U && !all("archiver").empty())
     return fail("`up` removes no archiver. Leave --archivers out, or use a new --dir");
   TERCET_TRY(grow("archiver", archivers, 0));

@@ -41,6 +41,7 @@ struct ClusterSettings {
   std::string call_proxy;  // As in GatewayProcessOptions.
   // As in HostProcessOptions. It may change, for the hosts that start later.
   bool machine_code = false;
+  bool shared_disk = false;  // See ControllerProcessOptions.
   // Only controllers read these, as they start.
   std::vector<std::string> tenant_calls;
   std::vector<std::string> tenant_domains;
@@ -51,7 +52,8 @@ struct ClusterSettings {
   Result<bool> amend(const ClusterSettings& asked, const WasGiven& was_given);
 
   TERCET_FIELDS(slots, port, etcd_members, machines, zones, transfer_mib, bind, no_tls, client_tls,
-                insecure, machine_code, call_proxy, s3_url, tenant_calls, tenant_domains, pacing)
+                insecure, machine_code, shared_disk, call_proxy, s3_url, tenant_calls,
+                tenant_domains, pacing)
 };
 
 // 0 for as many as there are, or in a new cluster the default.
@@ -62,7 +64,7 @@ struct Size {
   std::vector<std::string> dedicated_to;  // Beside `gateways`, each of these tenants has one.
   std::optional<uint32_t> archivers;      // None, one, or sets of three. Empty for what 0 is above.
 };
-inline const Size kDefaultSize = {.hosts = 9, .gateways = 1, .controllers = 1, .archivers = 1};
+inline const Size kDefaultSize = {.hosts = 9, .gateways = 1, .controllers = 1, .archivers = 3};
 
 struct Place {
   std::string role;  // "etcd", "controller", "gateway", "host" or "archiver".

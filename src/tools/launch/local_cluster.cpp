@@ -171,14 +171,25 @@ Result<api::ClusterView> LocalCluster::start_all_but(
   return status;
 }
 
-// A gateway is ready a moment before it has been given its guests, and refuses their requests.
-bool LocalCluster::awaits_guests(const std::vector<Member>& members,
-                                 const api::ClusterView& status) {
-  return std::ranges::any_of(status.guests, [&](const api::GuestView& guest) {
-    return guest.state == "recovering" && std::ranges::any_of(members, [&](const Member& member) {
-             return member.started_now && member.place.id() == guest.gateway;
-           });
-  });
+// A gateway is ready a moment before it has been given its guests, and refuses their requests. An
+// archiver is ready a moment before it has heard its peers.
+bool LocalCluster::is_settling(const std::vector<Member>& members, const api::ClusterView& status) {
+  const auto has_just_started = [&](const std::string& id) {
+    return std::ranges::any_of(members, [&](const Member& member) {
+      return member.started_now && member.place.id() == id;
+    });
+  };
+  const auto awaits_gateway = [&](const api::GuestView& guest) {
+    return guest.state == "recovering" && has_just_started(guest.gateway);
+  };
+  const auto awaits_peers = [&](const api::ArchiverView& archiver) {
+    // In a new cluster they begin to hear each other only once the format has risen.
+    const bool awaits_format = status.guests.empty() && status.format < archiver.newest_format &&
+                               std::ranges::all_of(members, &Member::started_now);
+    return (awaits_format || !archiver.counts) && has_just_started(archiver.id);
+  };
+  return std::ranges::any_of(status.guests, awaits_gateway) ||
+         std::ranges::any_of(status.archivers, awaits_peers);
 }
 
 // Looks for the dead in every round: one that was killed a moment ago may have seemed alive.
@@ -224,7 +235,7 @@ Result<api::ClusterView> LocalCluster::await_ready(std::vector<Member>& members)
         const bool is_node = member.place.role != "etcd";
         if (member.started_now && is_node && !known.contains(member.process.pid)) awaited = &member;
       }
-      const bool early = status && awaits_guests(members, *status);
+      const bool early = status && is_settling(members, *status);
       if (!awaited && early && real_now() - progress < kRecoveryPatience) continue;
       // A leader that has outlived etcd answers from memory, and can change nothing yet.
       const bool takes_commands =

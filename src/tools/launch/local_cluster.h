@@ -50,7 +50,7 @@ class LocalCluster {
   Result<> write_cluster_file() const;
   std::vector<Member> members() const;
   Result<> revive(Member& member) const;
-  static bool awaits_guests(const std::vector<Member>& members, const api::ClusterView& status);
+  static bool is_settling(const std::vector<Member>& members, const api::ClusterView& status);
   Result<api::ClusterView> await_ready(std::vector<Member>& members) const;
   std::filesystem::path log_of(const Place& place) const;
   std::filesystem::path run_file_of(const Place& place) const;

@@ -20,7 +20,9 @@ constexpr std::pair<std::string_view, const char*> kFiles[] = {
 
 // How the paths of each language's SDK begin.
 const std::map<std::string, std::vector<std::string_view>> kSdks = {
-    {"c", {"tercet.h", "tercet_crypto.h", "tercet_json.h", "tercet_store.h", "tercet_timers.h"}},
+    {"c",
+     {"tercet.h", "tercet_crypto.h", "tercet_json.h", "tercet_scan.h", "tercet_store.h",
+      "tercet_timers.h"}},
     {"go", {"go/"}},
     {"js",
      {"js/", "tercet.h", "tercet_crypto.h", "tercet_json.h", "tercet_store.h", "tercet_timers.h"}},

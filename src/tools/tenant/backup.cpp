@@ -10,6 +10,7 @@
 #include "tools/command/common.h"
 #include "tools/tenant/backup_password.h"
 #include "tools/tenant/commands.h"
+#include "tools/tenant/shards.h"
 
 namespace tercet::cli {
 namespace {
@@ -61,6 +62,7 @@ Result<> keep_only(uint32_t count, const fs::path& newest) {
 // one's backups out. A tenant is not told ids, so its guests go by their instances.
 Result<> back_up_into_folder(const client::Cluster& cluster, const api::GuestView& guest,
                              const BackupArguments& options) {
+  TERCET_TRY(options.password.check_may_write(guest));
   Result<Bytes> file = cluster.back_up(guest.name);
   TERCET_TRY(file);
   const Result<api::GuestView> now = cluster.guest(guest.name);
@@ -100,9 +102,13 @@ Result<> run(const std::function<Result<client::Cluster>()>& open, const BackupA
     return fail("give either NAME and FILE, or --all FOLDER, which --every and --keep go with");
   }
   if (options.folder.empty()) {
-    Result<Bytes> file = cluster->back_up(options.name);
-    TERCET_TRY(file);
-    return write_backup(std::move(*file), options.name, options.file, options);
+    return for_guest_or_shards(*cluster, options.name, [&](const Target& each) -> Result<> {
+      TERCET_TRY(cluster->guest(each.name).and_then(
+          [&](const api::GuestView& guest) { return options.password.check_may_write(guest); }));
+      Result<Bytes> file = cluster->back_up(each.name);
+      TERCET_TRY(file);
+      return write_backup(std::move(*file), each.name, options.file + each.suffix, options);
+    });
   }
   if (options.every <= 0ns) return back_up_all(*cluster, options);
   while (true) {
@@ -124,7 +130,7 @@ void add_backup(Command root) {
   command.option("NAME", &options.name, "The guest");
   command.option("FILE", &options.file,
                  "It will hold the guest's secrets, so only you may read it");
-  options.password.add_option(command);
+  options.password.add_options_for_writing(command);
   add_json_flag(command, options.json);
   Command scheduled = command.group("Instead of NAME and FILE");
   scheduled.option("--all", &options.folder, "Back up every guest into this folder")

@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 
@@ -42,8 +43,25 @@ void BackupPassword::add_option(Command command) {
       .value_name("FILE");
 }
 
+void BackupPassword::add_options_for_writing(Command command) {
+  add_option(command);
+  command.flag("--plain", is_plain_, "Write it unencrypted, even if the guest has secrets");
+}
+
+Result<> BackupPassword::check_may_write(const api::GuestView& guest) const {
+  // The other kinds never reach its memory, and its settings are encrypted under the cluster's key.
+  const bool may_hold_secrets =
+      std::ranges::count(guest.secrets, "secret", &api::SecretView::kind) > 0;
+  if (!may_hold_secrets || was_given() || is_plain_) return {};
+  return fail(
+      "{} has secrets, which its backup would hold in the clear: give --password-file FILE to "
+      "encrypt it, or --plain",
+      guest.name);
+}
+
 Result<> BackupPassword::read() {
   if (!was_given()) return {};
+  if (is_plain_) return fail("give only one of --password-file and --plain");
   const Result<Bytes> text = read_secret(file_);
   TERCET_TRY(text);
   password_ = api::first_line_of(*text);

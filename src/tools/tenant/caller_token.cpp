@@ -1,6 +1,7 @@
 #include "tools/command/common.h"
 #include "tools/tenant/commands.h"
 #include "tools/tenant/secrets.h"
+#include "tools/tenant/shards.h"
 
 namespace tercet::cli {
 namespace {
@@ -15,7 +16,8 @@ struct CallerTokenArguments {
   bool open = false;
 };
 
-Result<std::string> change(const client::Cluster& cluster, const CallerTokenArguments& options) {
+Result<std::string> change(const client::Cluster& cluster, const CallerTokenArguments& options,
+                           std::optional<Result<std::string>>& read) {
   const bool needs_file = !options.end_overlap && !options.close && !options.open;
   if (options.file.empty() == needs_file ||
       options.overlap + options.end_overlap + options.former + options.close + options.open > 1) {
@@ -33,7 +35,8 @@ Result<std::string> change(const client::Cluster& cluster, const CallerTokenArgu
     TERCET_TRY(cluster.call(api::verbs::kEndFormerCallerToken, options.name));
     return fmt::format("Only the newest token works for {}.", options.name);
   }
-  const Result<std::string> token = read_token(options.file);
+  if (!read) read = read_token(options.file);  // Stdin can be read only once.
+  const Result<std::string>& token = *read;
   TERCET_TRY(token);
   if (options.former) {
     TERCET_TRY(cluster.call(api::verbs::kNameFormerCallerToken, options.name, {*token}));
@@ -62,7 +65,14 @@ void add_caller_token(Command root) {
   command.flag("--open", options.open, "Let anyone call, with no token");
   command.flag("--former", options.former,
                "FILE has a token that callers once used. Let them repeat what they sent with it");
-  cluster_order(command, [&](const client::Cluster& cluster) { return change(cluster, options); });
+  cluster_order(command, [&](const client::Cluster& cluster) {
+    std::optional<Result<std::string>> token;
+    return summarize_guest_or_shards(cluster, options.name, [&](const Target& each) {
+      CallerTokenArguments its = options;
+      its.name = each.name;
+      return change(cluster, its, token);
+    });
+  });
 }
 
 }  // namespace tercet::cli

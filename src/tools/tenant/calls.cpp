@@ -9,6 +9,7 @@
 #include "tools/tenant/commands.h"
 #include "tools/tenant/review.h"
 #include "tools/tenant/secrets.h"
+#include "tools/tenant/shards.h"
 
 namespace tercet::cli {
 namespace {
@@ -35,9 +36,16 @@ void print_held_calls(const std::string& name, const api::HeldCallsView& view) {
                harmless(call.headers), harmless(call.body));
   }
   if (view.calls.size() < view.held) fmt::print("--all lists the others.\n");
+  const bool is_short = view.hold == "possible-loss";
+  if (is_short) {
+    fmt::print(
+        "{0} knows every call that was made, but may lack its last replies. `tercet history` "
+        "names the moment to which it went back.\n",
+        name);
+  }
   fmt::print(
       "{} held. {}\n", counted(view.held, "call is", "calls are"),
-      view.held == 0
+      view.held == 0 || is_short
           ? "--release lets the guest serve, and call freely."
           : "Give --send N, or --answer N with --status and --body. N may be as 1,5-9, or all.");
 }
@@ -199,8 +207,17 @@ void add_calls(Command root) {
   command.flag("--accept-timers", options.accept_timers,
                "Release it although it may be amid a job that makes calls");
   add_json_flag(command, options.json);
-  cluster_action(command,
-                 [&](const client::Cluster& cluster) { return review_calls(cluster, options); });
+  cluster_action(command, [&](const client::Cluster& cluster) {
+    return for_guest_or_shards(cluster, options.name, [&](const Target& each) -> Result<> {
+      const bool decides =
+          !options.send.empty() || !options.answer.empty() || !options.decisions_file.empty();
+      if (decides && !each.suffix.empty())
+        return fail("each shard numbers its own calls, so name one");
+      CallsArguments its = options;
+      its.name = each.name;
+      return review_calls(cluster, its);
+    });
+  });
 }
 
 }  // namespace tercet::cli

@@ -4,6 +4,7 @@
 #include "tools/tenant/manifest.h"
 #include "tools/tenant/partner_options.h"
 #include "tools/tenant/secrets.h"
+#include "tools/tenant/shards.h"
 
 namespace tercet::cli {
 namespace {
@@ -14,6 +15,8 @@ struct DeployArguments {
   GuestManifest manifest;
   SecretFiles secrets;
   PartnerOptions partners;
+  uint32_t shards = 0;
+  std::vector<std::string> shard_headers;
   bool json = false;
 };
 
@@ -29,6 +32,35 @@ std::string end_of_log(const client::Cluster& cluster, const std::string& name) 
   return ". Its log ends:\n" + harmless(log.substr(log.size() - std::min(log.size(), kShown)));
 }
 
+Result<> deploy_service(const client::Cluster& cluster, const DeployArguments& options,
+                        ByteView wasm) {
+  api::DeployRequest service = options.deployment;
+  if (options.shards == 0 || options.shard_headers.empty())
+    return fail("--shards and --shard-by go together");
+  if (!service.key_scope.empty())
+    return fail("leave --key-scope out: --shard-by is the scope of keys");
+  if (!service.on.empty()) return fail("leave --on out: each shard needs hosts of its own");
+  service.key_scope = options.shard_headers;
+  TERCET_TRY(deploy_shards(cluster, service, options.shards, [&](const api::DeployRequest& shard) {
+    return cluster.deploy(shard, wasm).and_then([&](const api::GuestView& guest) -> Result<> {
+      if (guest.state != "halted") return {};
+      return fail("{} did not start: it {}{}", guest.name, guest.reason,
+                  end_of_log(cluster, guest.name));
+    });
+  }));
+  const auto shards = shards_of(cluster, service.name);
+  TERCET_TRY(shards);
+  for (const api::GuestView& shard : *shards) warn_if_without_standby(shard, stderr);
+  if (options.json) {
+    print_json(*shards);
+  } else if (!shards->empty()) {
+    const std::string& url = shards->front().url;
+    fmt::print("{} is serving at {}, in {}\n", service.name, url.substr(0, url.rfind('.')),
+               counted(shards->size(), "shard", "shards"));
+  }
+  return {};
+}
+
 Result<> deploy(const client::Cluster& cluster, DeployArguments options) {
   TERCET_TRY(options.secrets.read_env(options.deployment.env));
   TERCET_TRY(
@@ -36,6 +68,8 @@ Result<> deploy(const client::Cluster& cluster, DeployArguments options) {
   TERCET_TRY(options.partners.read(options.deployment.partners));
   const Result<Bytes> wasm = read_file(options.file);
   TERCET_TRY(wasm);
+  if (options.shards > 0 || !options.shard_headers.empty())
+    return deploy_service(cluster, options, *wasm);
   const Result<api::GuestView> guest = cluster.deploy(options.deployment, *wasm);
   TERCET_TRY(guest);
   if (guest->state == "halted") {
@@ -70,6 +104,11 @@ void add_deploy(Command root) {
   command.flag("--machine-code", guest.machine_code,
                fmt::format("Use only hosts that compile it. --mips is then {} by default",
                            kMachineCodeSpeedup * kMipsPerCore));
+  command.option("--shards", &options.shards, "Divide it into this many guests, for good")
+      .between(1, Shard::kMost)
+      .hide_default();
+  command.option("--shard-by", &options.shard_headers, "A header whose value chooses the shard")
+      .value_name("HEADER");
   add_limit_options(command, guest);
   command
       .option("--allow-call", &guest.allowed_calls,

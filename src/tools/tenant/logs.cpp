@@ -1,11 +1,14 @@
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 
 #include <cerrno>
+#include <future>
 #include <thread>
 
 #include "common/base/files.h"
 #include "tools/command/common.h"
 #include "tools/tenant/commands.h"
+#include "tools/tenant/shards.h"
 
 namespace tercet::cli {
 namespace {
@@ -14,6 +17,7 @@ struct LogsArguments {
   std::string name;
   std::string after;
   std::string cursor_file;
+  std::string prefix;  // Of each line, where several shards print.
   bool follow = false;
   bool json = false;
 };
@@ -27,13 +31,20 @@ Result<std::string> first_cursor(const LogsArguments& options) {
   });
 }
 
+std::string with_prefix(std::string text, const std::string& prefix) {
+  if (prefix.empty()) return text;
+  if (text.ends_with('\n')) text.pop_back();
+  return prefix + absl::StrReplaceAll(text, {{"\n", '\n' + prefix}}) + '\n';
+}
+
 // The cursor is saved only once its entry is written, so a crash repeats entries and loses none.
 Result<> print_entries(const std::vector<api::LogEntry>& entries, const LogsArguments& options) {
   if (options.json && !options.follow) {
     print_json(entries);
   } else {
     for (const api::LogEntry& entry : entries) {
-      const std::string text = options.json ? json::print(entry) + '\n' : harmless(entry.text);
+      const std::string text = options.json ? json::print(entry) + '\n'
+                                            : with_prefix(harmless(entry.text), options.prefix);
       std::fputs(text.c_str(), stdout);
     }
   }
@@ -62,6 +73,32 @@ Result<> print_logs(const client::Cluster& cluster, const LogsArguments& options
   }
 }
 
+Result<> print_logs_of_guest_or_shards(const client::Cluster& cluster,
+                                       const LogsArguments& options) {
+  std::vector<std::future<Result<>>> followers;
+  TERCET_TRY(for_guest_or_shards(cluster, options.name, [&](const Target& each) -> Result<> {
+    if (each.suffix.empty()) return print_logs(cluster, options);
+    if (options.json || !options.after.empty())
+      return fail("each shard has a log of its own, so --json and --after need the name of one");
+    LogsArguments its = options;
+    its.name = each.name;
+    its.prefix = each.name + ": ";
+    if (!its.cursor_file.empty()) its.cursor_file += each.suffix;
+    if (!options.follow) return print_logs(cluster, its);
+    followers.push_back(std::async(std::launch::async, [&cluster, its] {
+      Result<> ended = print_logs(cluster, its);
+      if (!ended) fmt::print(stderr, "tercet: {}{}\n", its.prefix, ended.error().message);
+      return ended;
+    }));
+    return {};
+  }));
+  Result<> all;
+  for (auto& follower : followers) {
+    if (!follower.get()) all = fail("not every shard's log could be followed");
+  }
+  return all;
+}
+
 }  // namespace
 
 void add_logs(Command root) {
@@ -76,8 +113,9 @@ void add_logs(Command root) {
               "Go on from the cursor in this file, and keep the newest there")
       .value_name("FILE");
   add_json_flag(command, options.json);
-  cluster_action(command,
-                 [&](const client::Cluster& cluster) { return print_logs(cluster, options); });
+  cluster_action(command, [&](const client::Cluster& cluster) {
+    return print_logs_of_guest_or_shards(cluster, options);
+  });
 }
 
 }  // namespace tercet::cli

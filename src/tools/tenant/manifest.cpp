@@ -25,6 +25,7 @@ const std::map<std::string, std::string> kOppositeFlags = {
     {"--caller-token", "--no-caller-token"},
     {"--caller-token-file", "--no-caller-token"},
     {"--credential-header", "--no-credential-headers"},
+    {"--feed", "--no-feed"},
     {"--idempotent-origin", "--no-idempotent-origins"},
     {"--ignore-header", "--no-ignored-headers"},
     {"--key-scope", "--no-key-scope"},
@@ -122,7 +123,8 @@ Result<> apply_setting(const Command& command, const std::string& name, Option o
   const auto flag = kOppositeFlags.find(name);
   auto opposite = flag == kOppositeFlags.end() ? std::nullopt : command.find_option(flag->second);
   if (!given.empty() || (opposite && !opposite->given().empty())) return {};
-  const bool is_off = values->empty() || (option.is_flag() && values->front() == "false");
+  const bool is_off = values->empty() || (name == "--feed" && values->front().empty()) ||
+                      (option.is_flag() && values->front() == "false");
   return is_off && opposite ? opposite->give({"true"}) : option.give(*values);
 }
 
@@ -172,11 +174,6 @@ Result<> apply_manifest(const Command& command, const std::filesystem::path& fil
     } else if (command.name() == "upgrade") {
       fmt::print(stderr, "{} stays as it was deployed, since no upgrade changes it\n", place);
     }
-  }
-  // Whoever removes this line may have added a lock, which an overlap would get round.
-  if (command.name() == "upgrade" && !seen.contains("--overlap")) {
-    return apply_setting(command, "--overlap", command.find_option("--overlap").value(),
-                         toml::value(false), {});
   }
   return {};
 }

@@ -1,5 +1,5 @@
 // tercet.toml: a guest's settings in one file, for `deploy`, `upgrade` and `run`. Its keys are the
-// options of `tercet deploy`, so a new option needs nothing here. See docs/manifest.md.
+// options of `tercet deploy`, so a new option needs nothing here. See docs/guest-interface.md.
 #pragma once
 
 #include "tools/command/command.h"

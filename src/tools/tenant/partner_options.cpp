@@ -36,6 +36,9 @@ Result<> read_pems(const std::vector<std::string>& arguments, const std::optiona
 void PartnerOptions::add_to(Command command) {
   command.option("--secret", &secrets_, "A secret for the program to read. The file - is stdin")
       .value_name("NAME=FILE");
+  command.option("--feed", &feed_, "Post the store's commits there. --allow-call must cover it")
+      .not_empty()
+      .value_name("URL");
   Command group = command.group(kPartnersTitle);
   group
       .option("--client-cert", &certificates_,
@@ -48,8 +51,7 @@ void PartnerOptions::add_to(Command command) {
   group.option("--call-authority", &authorities_, "Trust only these certificates for that origin")
       .value_name("[ORIGIN=]FILE");
   group.flag("--overlap", overlap_,
-             "In an upgrade, the old program awaits its partners beside the new one. They share "
-             "only the store");
+             "Obsolete: programs never overlap. It only says that the store is enough");
   group.option("--open-calls", &changes_.open_calls,
                "The most calls that may be open, usually 50000. Requests wait at a quarter of it");
   group.option("--reply-timeout", Command::Milliseconds{&reply_timeout_ms_},
@@ -59,8 +61,9 @@ void PartnerOptions::add_to(Command command) {
 void PartnerOptions::add_unset_options_to(Command command) {
   command.option("--unset-secret", &changes_.unset_secrets, "Removes one, or with * all others")
       .value_name("NAME");
+  command.flag("--no-feed", no_feed_, "It has no feed");
   Command group = command.group(kPartnersTitle);
-  group.flag("--no-overlap", no_overlap_, "The old program finishes first, which is the default");
+  group.flag("--no-overlap", no_overlap_, "Takes back --overlap");
   group
       .option("--unset-client-cert", &changes_.unset_client_certs,
               "Show that origin no certificate")
@@ -74,7 +77,14 @@ void PartnerOptions::add_unset_options_to(Command command) {
 Result<> PartnerOptions::read(api::PartnerChanges& into) const {
   into = changes_;
   if (overlap_ && no_overlap_) return fail("give only one of --overlap and --no-overlap");
+  if (overlap_) {
+    fmt::print(stderr,
+               "--overlap is obsolete: the old program always finishes first. Use stored calls so "
+               "that no upgrade waits for a partner, and --restart-on-crash in its place.\n");
+  }
   if (overlap_ || no_overlap_) into.overlap = overlap_;
+  if (!feed_.empty() && no_feed_) return fail("give only one of --feed and --no-feed");
+  if (!feed_.empty() || no_feed_) into.feed = feed_;
   if (reply_timeout_ms_) into.reply_timeout_s = *reply_timeout_ms_ / 1000;
   for (const std::string& argument : secrets_) {
     const size_t equals = argument.find('=');

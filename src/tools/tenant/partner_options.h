@@ -25,6 +25,8 @@ class PartnerOptions {
   std::string password_file_;
   bool overlap_ = false;
   bool no_overlap_ = false;
+  std::string feed_;
+  bool no_feed_ = false;
   std::vector<std::string> secrets_;  // Each is "NAME=FILE".
 };
 

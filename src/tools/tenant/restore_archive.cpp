@@ -21,57 +21,66 @@ Result<double> parse_past_time(const std::string& text) {
   return absl::ToDoubleSeconds(time - absl::UnixEpoch());
 }
 
-void announce_state(const api::GuestView& guest) {
-  if (!guest.restored_from.empty()) fmt::print("Brought back {}.\n", harmless(guest.restored_from));
-  if (guest.awaits_review) {
-    fmt::print(
-        "{0} is restored, and may not know all calls that were made. It serves once you have "
-        "reviewed its own: see `tercet calls {0}`\n",
-        guest.name);
-  } else if (guest.state == "halted") {
-    fmt::print("{} is restored, and is halted as it was: it {}\n", guest.name,
-               harmless(guest.reason));
-  } else {
-    fmt::print("{} is serving at {}\n", guest.name, guest.url);
+std::string describe_restored(const api::GuestView& guest) {
+  const std::string origin = guest.restored_from.empty()
+                                 ? ""
+                                 : fmt::format("Brought back {}.\n", harmless(guest.restored_from));
+  if (guest.hold == "possible-loss" || guest.hold == "stopping") {
+    return fmt::format(
+        "{0}{1} is restored, and serves once you accept that by `tercet calls {1} --release`",
+        origin, guest.name);
   }
+  if (guest.awaits_review) {
+    return fmt::format(
+        "{0}{1} is restored, and may not know all calls that were made. It serves once you have "
+        "reviewed its own: see `tercet calls {1}`",
+        origin, guest.name);
+  }
+  if (guest.state == "halted") {
+    return fmt::format("{}{} is restored, and is halted as it was: it {}", origin, guest.name,
+                       harmless(guest.reason));
+  }
+  return fmt::format("{}{} is serving at {}", origin, guest.name, guest.url);
 }
+
+void announce_state(const api::GuestView& guest) { fmt::print("{}\n", describe_restored(guest)); }
 
 Result<api::GuestView> restore_from_archive(const client::Cluster& cluster, const std::string& name,
                                             const api::ArchiveRestoreRequest& request) {
-  return cluster.call(api::verbs::kRestoreFromArchive, name, request, /*timeout=*/2h);
+  // A leader of the last release refuses a member that it does not know.
+  json::Value body = json::to_value(request);
+  std::erase_if(std::get<json::Object>(body.held), [&](const auto& member) {
+    return member.first == "accept_loss" && !request.accept_loss;
+  });
+  const api::ApiVerb<Bytes, api::GuestView> verb{api::verbs::kRestoreFromArchive};
+  return cluster.call(verb, name, json::print_value(body, false), /*timeout=*/2h);
 }
 
-Result<> restore_site(const std::function<Result<client::Cluster>()>& open_cluster, bool force,
-                      bool json) {
+Result<> restore_site(const std::function<Result<client::Cluster>()>& open_cluster,
+                      const api::ArchiveRestoreRequest& terms, bool json) {
   const Result<client::Cluster> first = open_cluster();
   TERCET_TRY(first);
   auto guests = first->call(api::verbs::kRestoreSite);
   TERCET_TRY(guests);
-  for (const api::ArchivedGuestView& guest : *guests) {
-    if (!guest.was_superseded) continue;
-    fmt::print(stderr,
-               "Warning: another guest has had the name {} since an earlier cluster lost it, so it "
-               "may lack calls. {}\n",
-               guest.name,
-               force ? "Check it before clients return." : "Only --force brings it back.");
-  }
-  if (!force) std::erase_if(*guests, std::mem_fn(&api::ArchivedGuestView::was_superseded));
   const Result<api::ClusterView> status = first->status();
   TERCET_TRY(status);
 
   std::atomic<size_t> next = 0;
   std::atomic<size_t> restored = 0;
+  std::atomic<size_t> waiting = 0;
   const auto restore_some = [&] {
     const Result<client::Cluster> cluster = open_cluster();
     for (size_t at = next++; at < guests->size(); at = next++) {
       const api::ArchivedGuestView& wanted = (*guests)[at];
       const Result<api::GuestView> guest = cluster.and_then([&](const client::Cluster& opened) {
-        return restore_from_archive(opened, wanted.name,
-                                    {.succession = wanted.succession, .force = force});
+        api::ArchiveRestoreRequest request = terms;
+        request.succession = wanted.succession;
+        return restore_from_archive(opened, wanted.name, request);
       });
       restored += guest.has_value();
       if (!guest) fmt::print(stderr, "tercet: {}: {}\n", wanted.name, guest.error().message);
       if (guest && !json) announce_state(*guest);
+      waiting += guest && guest->awaits_review;
     }
   };
   // Enough to keep every archiver replaying while hosts take up the guests before.
@@ -85,8 +94,12 @@ Result<> restore_site(const std::function<Result<client::Cluster>()>& open_clust
     return fail("{} not restored. Run this again to try only those",
                 counted(guests->size() - restored, "guest was", "guests were"));
   }
-  report_done(json,
-              fmt::format("Restored the tenants and {}.", counted(restored, "guest", "guests")));
+  std::string done =
+      fmt::format("Restored the tenants and {}.", counted(restored, "guest", "guests"));
+  if (waiting > 0)
+    done +=
+        fmt::format(" {} for `tercet calls NAME --release`.", counted(waiting, "waits", "wait"));
+  report_done(json, done);
   return {};
 }
 

@@ -21,7 +21,17 @@ constexpr Duration kHoldPatience = 10s;
 constexpr Duration kOpenWorkPatience = 10s;
 // Longer than any call may take.
 constexpr Duration kOpenCallPatience = 90s;
+constexpr Duration kHoldCheckPeriod = 1s;
 constexpr int kBackupTries = 5;
+
+// See awaits_user() of Hold. A stop leaves such a hold as it is.
+bool is_users_hold(const std::string& hold) {
+  return hold != "none" && hold != "draining" && hold != "stopping";
+}
+
+bool is_calm(const std::string& hold, const HeldCallsView& view) {
+  return (view.hold == hold || is_users_hold(view.hold)) && !view.has_open_work;
+}
 
 // Returns the last view, which fails `holds` only if the time has run out.
 Result<HeldCallsView> await_gateway(const client::Cluster& cluster, const std::string& name,
@@ -39,27 +49,28 @@ Result<std::optional<api::BackupFile>> try_complete_backup(const client::Cluster
                                                            const std::string& name,
                                                            const api::HoldRequest& own) {
   const auto await_calm = [&](const std::string& hold, Duration patience) {
-    return await_gateway(cluster, name, patience, [&](const HeldCallsView& view) {
-      return (view.hold == hold || view.hold == "review") && !view.has_open_work;
-    });
+    return await_gateway(cluster, name, patience, std::bind_front(is_calm, hold));
   };
   // A request that is still open after this is in the backup, and goes on after the restore.
   TERCET_TRY(cluster.call(api::verbs::kDrainGuest, name, own));
   TERCET_TRY(await_calm("draining", kOpenWorkPatience));
   TERCET_TRY(cluster.call(api::verbs::kBeginReview, name, own));
-  const Result<HeldCallsView> before = await_calm("stopping", kOpenCallPatience);
+  Result<HeldCallsView> before;
+  const RealTime until = real_now() + kOpenCallPatience;
+  do {
+    // A repeat succeeds once the gateway has this very hold, and is refused if the hold has ended.
+    TERCET_TRY(cluster.call(api::verbs::kBeginReview, name, own));
+    before = await_calm("stopping", kHoldCheckPeriod);
+  } while (!(before && is_calm("stopping", *before)) && real_now() < until);
   TERCET_TRY(before);
-  if (before->hold != "stopping" && before->hold != "review")
+  if (before->hold != "stopping" && !is_users_hold(before->hold))
     return fail("the gateway of {} has not held it: see `tercet status`", name);
-  // A repeat succeeds once the gateway has this very hold. What it showed may be an earlier one.
-  TERCET_TRY(cluster.call(api::verbs::kBeginReview, name, own));
 
   Result<api::BackupFile> backup = cluster.back_up(name).and_then(api::BackupFile::parse);
   TERCET_TRY(backup);
   // What a fork does not know, its backup does not know either.
   backup->settings.continues = before->hold == "stopping" && !before->doubts_keys;
-  if (format_rules::hands_on_doubt(backup->format))
-    backup->provenance.doubt_left_s = before->doubt_left_s;
+  backup->provenance.doubt_left_s = before->doubt_left_s;
   const Result<HeldCallsView> after =
       await_gateway(cluster, name, kHoldPatience, &HeldCallsView::awaits_review);
   TERCET_TRY(after);
@@ -68,7 +79,7 @@ Result<std::optional<api::BackupFile>> try_complete_backup(const client::Cluster
   const bool is_complete =
       after->hold == "stopping" &&
       std::ranges::includes(after->unsent, replica::unanswered_calls_of_export(backup->state));
-  if (is_complete || after->hold == "review") return std::move(*backup);
+  if (is_complete || is_users_hold(after->hold)) return std::move(*backup);
   return std::nullopt;
 }
 
@@ -131,17 +142,18 @@ Result<> check_review_is_over(const client::Cluster& cluster, const std::string&
   const Result<api::GuestView> guest = cluster.call(api::verbs::kGuest, name);
   TERCET_TRY(guest);
   if (!guest->awaits_review) return {};
-  const auto is_calm = [&](const HeldCallsView& view) {
+  const auto may_release = [&](const HeldCallsView& view) {
     if (view.may_be_amid_a_job && !accepts_timers) return false;
     return view.awaits_review && (view.hold != "review" || !view.has_open_work);
   };
-  const Result<HeldCallsView> view = await_gateway(
-      cluster, name, kHoldPatience, [&](const auto& now) { return now.held > 0 || is_calm(now); });
+  const Result<HeldCallsView> view =
+      await_gateway(cluster, name, kHoldPatience,
+                    [&](const auto& now) { return now.held > 0 || may_release(now); });
   TERCET_TRY(view);
   if (view->held > 0 && view->hold == "review")
     return fail("{} still held: see `tercet calls {}`", counted(view->held, "call is", "calls are"),
                 name);
-  if (is_calm(*view)) return {};
+  if (may_release(*view)) return {};
   if (view->may_be_amid_a_job && !accepts_timers) {
     return fail(
         "{} may be amid a job: it waits for a timer, and may then repeat more of the original's "
@@ -173,6 +185,7 @@ Result<> back_up_and_stop(const client::Cluster& cluster, const std::string& nam
     if (!earlier || cluster.guest(name)) return tl::unexpected(before.error());
     return write_as_final(file, password, std::move(*earlier));
   }
+  TERCET_TRY(password.check_may_write(*before));
   std::random_device entropy;
   const api::HoldRequest own{fmt::format("{:08x}{:08x}", entropy(), entropy())};
   std::optional<api::BackupFile> last;
@@ -194,12 +207,17 @@ Result<> back_up_and_stop(const client::Cluster& cluster, const std::string& nam
   if (done && last) return write_as_final(file, password, std::move(*last));
   if (done) {
     fmt::print(stderr,
-               "Warning: {} was a fork that awaited its review or doubted keys, so `tercet restore "
+               "Warning: {} awaited a release or doubted keys, so `tercet restore "
                "--continue` refuses {}. Restore it without that option, and review its calls.\n",
                name, file);
     return done;
   }
-  if (!before->awaits_review && release(cluster, name, own)) return done;
+  // A leader of the last release names no hold, and would end a review too.
+  if (before->awaits_review && before->hold != "draining" && before->hold != "stopping")
+    return done;
+  if (release(cluster, name, own)) return done;
+  const Result<api::GuestView> after = cluster.guest(name);
+  if (after && !after->awaits_review) return done;
   return fail(
       "{}. Repeat this command to finish. If {} is still held, `tercet calls {} --release` lets it "
       "serve instead",

@@ -158,7 +158,7 @@ void add_run(Command root) {
   command.option("--data-path", &spec.data_path, "Where it finds its files");
   command.option("--key-limit", &spec.key_limit, "How many idempotency keys keep their replies");
   command.option("--key-history", &spec.key_history,
-                 "Room for older keys, which get 410. A UUIDv7 needs none");
+                 "Room reserved for older keys. From the default up, it grows to 100 million");
   command.option("--key-lifetime", &spec.key_lifetime, "For how long keys are remembered");
   command.option("--idempotent-origin", &spec.idempotent_origins.value, "As for `tercet deploy`")
       .value_name("ORIGIN[=HEADER]");

@@ -6,6 +6,7 @@
 #include "tools/command/common.h"
 #include "tools/tenant/commands.h"
 #include "tools/tenant/review.h"
+#include "tools/tenant/shards.h"
 
 namespace tercet::cli {
 namespace {
@@ -55,31 +56,35 @@ void add_stop(Command root) {
   command
       .option("--backup", &options.backup, "First hold it, and write a backup that lacks nothing")
       .value_name("FILE");
-  options.password.add_option(command);
+  options.password.add_options_for_writing(command);
   command.flag("--unprotect", options.unprotect, "Even if it was deployed with --protect");
   command.flag(
       "--force", options.force,
       "Even if its archivers lack some of what it confirmed, or you could not restore its backup");
 
   cluster_order(command, [&](const client::Cluster& cluster) -> Result<std::string> {
-    if (options.password.was_given() && options.backup.empty())
-      return fail("--password-file goes with --backup");
+    if ((options.password.was_given() || options.password.is_plain()) && options.backup.empty())
+      return fail("--password-file and --plain go with --backup");
     TERCET_TRY(confirm(options));
     TERCET_TRY(options.password.read());
-    if (!options.backup.empty() && !options.force)
-      TERCET_TRY(check_restorable(cluster, options.name));
-    const auto stop = [&](const api::StopRequest& request) {
-      auto verb = options.unprotect ? api::verbs::kStopProtected : api::verbs::kStop;
-      const std::string pattern =
-          fmt::format("{}{}", verb.pattern, options.force ? "?force=true" : "");
-      verb.pattern = pattern.c_str();
-      // The archivers first reread all of a large ledger.
-      return cluster.call(verb, options.name, request, /*timeout=*/2h);
-    };
-    TERCET_TRY(options.backup.empty() ? stop({})
-                                      : back_up_and_stop(cluster, options.name, options.backup,
-                                                         options.password, stop));
-    return fmt::format("Stopped {}.", options.name);
+    return summarize_guest_or_shards(
+        cluster, options.name, [&](const Target& each) -> Result<std::string> {
+          if (!options.backup.empty() && !options.force)
+            TERCET_TRY(check_restorable(cluster, each.name));
+          const auto stop = [&](const api::StopRequest& request) {
+            auto verb = options.unprotect ? api::verbs::kStopProtected : api::verbs::kStop;
+            const std::string pattern =
+                fmt::format("{}{}", verb.pattern, options.force ? "?force=true" : "");
+            verb.pattern = pattern.c_str();
+            // The archivers first reread all of a large ledger.
+            return cluster.call(verb, each.name, request, /*timeout=*/2h);
+          };
+          TERCET_TRY(options.backup.empty()
+                         ? stop({})
+                         : back_up_and_stop(cluster, each.name, options.backup + each.suffix,
+                                            options.password, stop));
+          return fmt::format("Stopped {}.", each.name);
+        });
   });
 }
 

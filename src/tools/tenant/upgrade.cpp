@@ -5,6 +5,7 @@
 #include "tools/tenant/manifest.h"
 #include "tools/tenant/partner_options.h"
 #include "tools/tenant/secrets.h"
+#include "tools/tenant/shards.h"
 
 namespace tercet::cli {
 namespace {
@@ -57,8 +58,7 @@ Result<api::UpgradeRequest> request_of(UpgradeArguments options) {
   TERCET_TRY(options.partners.read(request.partners));
   if (options.time_limit_ms) request.time_limit_s = *options.time_limit_ms / 1000;
   if (options.key_lifetime_ms) request.key_lifetime_s = *options.key_lifetime_ms / 1000;
-  if (options.no_caller_token || !options.caller_token.empty())
-    request.caller_token = options.caller_token;
+  if (!options.caller_token.empty()) request.caller_token = options.caller_token;
   request.no_caller_token = options.no_caller_token;
   if (options.restart_on_crash || options.hold_on_crash)
     request.restart_on_crash = options.restart_on_crash;
@@ -66,22 +66,47 @@ Result<api::UpgradeRequest> request_of(UpgradeArguments options) {
   return request;
 }
 
+// Either program may rely on a callers' token. So a new one is set before the upgrade, and the
+// guest is opened to all only after it.
+Result<api::GuestView> upgrade_with_token(const client::Cluster& cluster, const std::string& name,
+                                          api::UpgradeRequest request, const Bytes& wasm) {
+  const std::optional<std::string>& token = request.caller_token;
+  const bool opens = std::exchange(request.no_caller_token, false);
+  if (token) TERCET_TRY(cluster.call(api::verbs::kSetCallerToken, name, {*token, false}));
+  const bool only_opens = opens && wasm.empty() && !request.force && !request.names_a_setting();
+  Result<api::GuestView> guest =
+      only_opens ? cluster.guest(name) : cluster.upgrade(name, request, wasm);
+  if (!guest) {
+    return fail("{}{}", harmless(guest.error().message),
+                token ? ". The callers' token that you gave is in force all the same" : "");
+  }
+  if (!opens) return guest;
+  if (const auto opened = cluster.call(api::verbs::kOpenToCallers, name); !opened) {
+    return fail(
+        "{} is upgraded, but may still need its token: run `tercet caller-token --open`. {}", name,
+        harmless(opened.error().message));
+  }
+  return guest;
+}
+
 Result<> upgrade(const client::Cluster& cluster, const UpgradeArguments& options) {
-  const Result<api::UpgradeRequest> request = request_of(options);
+  Result<api::UpgradeRequest> request = request_of(options);
   TERCET_TRY(request);
   const Result<Bytes> wasm = options.file.empty() ? Bytes() : read_file(options.file);
   TERCET_TRY(wasm);
   if (wasm->empty() && !options.file.empty()) return fail("{} is empty", options.file);
-  const Result<api::GuestView> guest = cluster.upgrade(options.name, *request, *wasm);
-  if (!guest) return fail("{}", harmless(guest.error().message));
-  warn_if_without_standby(*guest, stderr);
-  if (options.json) {
-    print_json(*guest);
-  } else {
-    fmt::print("{} is upgraded, and serves revision {} at {}\n", guest->name, guest->revision,
-               guest->url);
-  }
-  return {};
+  return for_guest_or_shards(cluster, options.name, [&](const Target& each) -> Result<> {
+    const Result<api::GuestView> guest = upgrade_with_token(cluster, each.name, *request, *wasm);
+    TERCET_TRY(guest);
+    warn_if_without_standby(*guest, stderr);
+    if (options.json) {
+      print_json(*guest);
+    } else {
+      fmt::print("{} is upgraded, and serves revision {} at {}\n", guest->name, guest->revision,
+                 guest->url);
+    }
+    return {};
+  });
 }
 
 }  // namespace
@@ -122,7 +147,7 @@ void add_upgrade(Command root) {
   settings.option("--key-limit", &request.key_limit,
                   "How many idempotency keys keep their replies");
   settings.option("--key-history", &request.key_history,
-                  "Room for older keys, which get 410. A UUIDv7 needs none");
+                  "Room reserved for older keys. From the default up, it grows to 100 million");
   settings.option("--key-lifetime", Command::Milliseconds{&options.key_lifetime_ms},
                   "For how long keys are remembered");
   settings.option("--allow-call", &options.allowed_calls, "All the origins that it may call")
@@ -138,9 +163,10 @@ void add_upgrade(Command root) {
   settings.flag("--no-credential-headers", options.no_credential_headers, "Empties that list");
   settings.flag("--no-ignored-headers", options.no_ignored_headers, "Likewise");
   settings.flag("--no-key-scope", options.no_key_scope, "Fails if it has one, which cannot change");
-  options.secrets.add_caller_token_options(settings, options.caller_token,
-                                           "A bearer token that callers must show");
-  settings.flag("--no-caller-token", options.no_caller_token, "Anyone may call it");
+  options.secrets.add_caller_token_options(
+      settings, options.caller_token, "A bearer token that callers must show. It is set first");
+  settings.flag("--no-caller-token", options.no_caller_token,
+                "Anyone may call it, once the upgrade has succeeded");
   settings.option("--replicas", &options.request.replicas, "As for `tercet deploy`")
       .value_name("3|4");
   settings.flag("--restart-on-crash", options.restart_on_crash, "As for `tercet deploy`");

@@ -7,6 +7,7 @@
 //   /cancel NAME, /get KEY, /secret NAME, /resend ID, /discard ID
 //   /failed          a line of "ID ATTEMPTS STATUS URL BODY" for each webhook that was given up
 //   /send URL        commits a webhook, or replies 400
+//   /sign URL        the same, with a signing key that is empty
 //   /doomed URL      commits one, polls and crashes (only in C)
 //   /charge URL      calls that, adds one to the key "charges", and replies "CHARGES $VERSION"
 #include <time.h>
@@ -39,10 +40,11 @@ static void run_timer(void) {
   add_one(timer.name);
   if (tercet_equals(timer.name, "faulty") && tercet_secret("mended", NULL, 0) < 0) abort();
   const int size = tercet_secret("signing", text, sizeof text);
-  tercet_send_webhook(&(tercet_webhook){.url = tercet_string(getenv("HOOKS")),
-                                        .body = timer.payload,
-                                        .signing_key = {text, size < 0 ? 0 : size},
-                                        .retry_seconds = tercet_equals(timer.name, "brief")});
+  tercet_send_webhook(
+      &(tercet_webhook){.url = tercet_string(getenv("HOOKS")),
+                        .body = timer.payload,
+                        .signing_key = {size < 0 ? NULL : text, size < 0 ? 0 : size},
+                        .retry_seconds = tercet_equals(timer.name, "brief")});
   if (tercet_commit() != 0) puts("a timer failed");
 }
 
@@ -79,6 +81,8 @@ static void serve(const tercet_event* request) {
   if (tercet_equals(target, "/discard")) tercet_discard_webhook(body);
   if (tercet_equals(target, "/send") || is_doomed)
     tercet_send_webhook(&(tercet_webhook){.url = body});
+  if (tercet_equals(target, "/sign"))
+    tercet_send_webhook(&(tercet_webhook){.url = body, .signing_key = TERCET_TEXT("")});
   if (tercet_equals(target, "/get")) size = sprintf(text, "%ld", count_of(body));
   if (tercet_equals(target, "/secret")) size = tercet_secret(body.data, text, sizeof text);
   if (tercet_equals(target, "/failed")) {

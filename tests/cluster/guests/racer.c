@@ -1,6 +1,8 @@
 // POST /order charges at ORIGIN after as many milliseconds as its body says, and cancels the order
 // if that has no result within PATIENCE_MS. POST /nap replies after 10 ms. Every reply says how the
-// order stands.
+// order stands, but that to /result is the status of the last call, even of a cancelled order.
+#include <stdio.h>
+
 #include "common/setting.h"
 #include "tercet.h"
 
@@ -25,6 +27,7 @@ static void on_order_timer(void) {
 
 int main(void) {
   uint64_t napper = 0;
+  char last_status[16] = "";
   for (tercet_event event;;) {
     const int64_t now = in_ms(0), next = order_timer < nap_timer ? order_timer : nap_timer;
     if (order_timer <= now) {
@@ -35,9 +38,12 @@ int main(void) {
     } else if (!tercet_next(&event, next == INT64_MAX ? TERCET_FOREVER : next - now)) {
       continue;
     } else if (event.kind == TERCET_CALL_RESULT) {
+      sprintf(last_status, "%d", event.status);
       if (order != kCharging) continue;
       order = event.status == 200 ? kPaid : kUnknown;
       order_timer = INT64_MAX;
+    } else if (tercet_equals(event.target, "/result")) {
+      tercet_reply(event.id, 200, TERCET_TEXT(""), tercet_string(last_status));
     } else if (tercet_equals(event.target, "/nap")) {
       napper = event.id;
       nap_timer = in_ms(10);

@@ -1,5 +1,6 @@
 // What goes into etcd. It is JSON, so its golden file is too.
-#include "cluster/records/records.h"
+#include "cluster/records/format5_records.h"
+#include "cluster/records/register_records.h"
 #include "golden/checker/listing.h"
 #include "support/expected_file.h"
 
@@ -7,6 +8,7 @@ namespace tercet::golden {
 namespace {
 
 using namespace cluster;
+using namespace cluster::format5;
 
 template <class... Records>
 void check_records(const std::string& path) {
@@ -26,9 +28,10 @@ void check_records(const std::string& path) {
 
 TEST(Golden, TheRecordsInEtcd) {
   check_records<HostRecord, GatewayRecord, ControllerRecord, KeptRecord, PulseRecord, GuestRecord,
-                PlacementRecord, ModuleRecord, TenantRecord, VersionedRecord, StoppedRecord,
+                OwnerRecord, PlacementRecord, TenantRecord, VersionedRecord, StoppedRecord,
                 SharesRecord, DeadlineRecord, QuotaRecord, HeldNameRecord, FinalBackupRecord,
-                RestoreRecord, BookRecord, ActionRecord>(GOLDEN_FILES "/etcd_records.json");
+                RestoreRecord, BookRecord, ActionRecord, RegisterRecord, SuccessionRecord>(
+      GOLDEN_FILES "/etcd_records.json");
 }
 
 }  // namespace

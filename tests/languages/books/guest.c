@@ -10,6 +10,7 @@
 //   /charge PATH          posts to $PARTNER/PATH, and appends the status to "charges"
 //   /later PATH           does so after its reply
 //   /fill                 stores until the store is full
+//   /localtime, /mktime   crash unless that function works in UTC (only in C)
 //   /books                lists all keys but those
 #include <time.h>
 
@@ -98,6 +99,10 @@ static void serve(const tercet_event* request) {
   if (tercet_equals(target, "/secret"))
     append(T("secrets"), tercet_text_of(text, tercet_secret(body.data, text, sizeof text)));
   if (tercet_equals(target, "/fill")) fill();
+  if (tercet_equals(target, "/localtime") && localtime(&(time_t){3600})->tm_hour != 1) exit(1);
+  if (tercet_equals(target, "/mktime") &&
+      mktime(&(struct tm){.tm_year = 70, .tm_mday = 2}) != 86400)
+    exit(1);
   const int status = tercet_commit() == 0 ? 200 : 507;
   tercet_reply(request->id, status, T(""),
                tercet_text_of(text, tercet_equals(target, "/books") ? list() : 0));

@@ -12,8 +12,10 @@ function add(size) {
   }
 }
 
+let left = 10_000_000;
+
 function hoard() {
-  for (const size of [100_000, 4000]) while (add(size));
+  for (const size of [100_000, 4000]) while (left > 0 && add(size)) left -= size;
 }
 
 export default {

@@ -17,6 +17,7 @@ const routes = {
   "/resend": (tx, id) => tx.resendWebhook(id),
   "/discard": (tx, id) => tx.discardWebhook(id),
   "/send": (tx, url) => tx.sendWebhook(url),
+  "/sign": (tx, url) => tx.sendWebhook(url, { signingKey: url.endsWith("/missing") ? secret("missing") : "" }),
   "/get": (tx, key) => tx.get(key) ?? "0",
   "/failed": (tx) => [...tx.failedWebhooks()].map((each) => `${each.id} ${each.attempts} ${each.lastStatus} ${each.url} ${each.body}\n`).join(""),
 };

@@ -358,6 +358,22 @@ export const cases = {
     return [heard, any.reason.name, timeout.reason.name];
   },
 
+  // Here a long timeout has a timer only once something listens.
+  async longTimeouts() {
+    const [heard, handled, joined, unwatched, late] = Array.from({ length: 5 }, () => AbortSignal.timeout(1000));
+    const before = [unwatched.aborted, unwatched.reason];
+    const any = AbortSignal.any([joined]);
+    const names = await Promise.all([
+      new Promise((resolve) => heard.addEventListener("abort", () => resolve(heard.reason.name))),
+      new Promise((resolve) => { handled.onabort = () => resolve(handled.reason.name); }),
+      new Promise((resolve) => any.addEventListener("abort", () => resolve(any.reason.name))),
+      sleep(1050),
+    ]);
+    late.addEventListener("abort", () => names.push("too late"));
+    await sleep(10);
+    return [before, names, unwatched.aborted, unwatched.reason.name, unwatched.reason === unwatched.reason, late.aborted];
+  },
+
   joinedSignals() {
     const [first, second] = [new AbortController(), new AbortController()];
     const inner = AbortSignal.any([first.signal, second.signal]);

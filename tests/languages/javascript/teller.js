@@ -6,26 +6,10 @@ const isOpen = () => transact((tx) => tx.get("booked"));
 
 const sleep = (span) => new Promise((resolve) => setTimeout(resolve, span));
 let isSaving = false;
-let wakeJob = () => {};
-let turn;
 
-async function tick() {
-  for (;;) {
-    await new Promise((resolve) => setTimeout((wakeJob = resolve), 50));
-    turn = sleep(50);
-    await turn;
-    if (isSaving) await fetch(process.env.BANK, { method: "POST" });
-  }
-}
-if (process.env.TICKS) tick();
+if (process.env.TICKS) setInterval(() => isSaving && fetch(process.env.BANK, { method: "POST" }), 50);
 
-// It wakes the job, and is woken by it.
 async function unmarked(bank) {
-  for (let round = 0; round < 10; round++) {
-    wakeJob();
-    await sleep(1);
-    await turn;
-  }
   while (isOpen().length < 2) await sleep(20);
   await sleep(1500);
   for (let call = 0; call < process.env.CALLS.length; call++) await fetch(bank, { signal: AbortSignal.timeout(600_000) });
@@ -82,6 +66,6 @@ export default {
     if (request.url.includes("/timer/")) transact((tx) => tx.setTimer(request.url.split("/").pop(), 0));
     return new Response(isOpen());
   },
-  save: process.env.SAVES_SLOWLY && saveSlowly,
+  save: process.env.SAVES_SLOWLY ? saveSlowly : process.env.SAVES && (() => {}),
   timer: process.env.ASYNC ? async () => {} : onTimer,
 };

@@ -54,6 +54,11 @@ async fn serve(request: Request) -> Response {
             "/resend" => tx.resend_webhook(&body),
             "/discard" => tx.discard_webhook(&body),
             "/send" => tx.send_webhook(&Webhook { url: body, ..Webhook::default() }),
+            "/sign" => tx.send_webhook(&Webhook {
+                url: body,
+                signing_key: Vec::new(),
+                ..Webhook::default()
+            }),
             "/get" => reply = count_of(tx, &body).to_string(),
             _ => reply.extend(tx.failed_webhooks("").map(|failed| {
                 let body = String::from_utf8_lossy(&failed.body);

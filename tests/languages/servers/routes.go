@@ -16,6 +16,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing/iotest"
 	"time"
@@ -69,11 +70,13 @@ func (broken) RoundTrip(*http.Request) (*http.Response, error) {
 
 func addRoutes() {
 	var count, ticks atomic.Int64
-	go func() {
-		for range time.Tick(10 * time.Millisecond) {
-			ticks.Add(1)
-		}
-	}()
+	startTicker := sync.OnceFunc(func() {
+		go func() {
+			for range time.Tick(10 * time.Millisecond) {
+				ticks.Add(1)
+			}
+		}()
+	})
 	if os.Getenv("FAILS") != "" {
 		go yieldAndExit()
 	}
@@ -86,7 +89,7 @@ func addRoutes() {
 	gate := make(chan struct{})
 
 	http.HandleFunc("/count", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, count.Add(1)) })
-	http.HandleFunc("/ticks", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, ticks.Load()) })
+	http.HandleFunc("/ticks", func(w http.ResponseWriter, _ *http.Request) { startTicker(); fmt.Fprint(w, ticks.Load()) })
 	http.HandleFunc("/echo", func(w http.ResponseWriter, r *http.Request) {
 		body := make([]byte, r.ContentLength) // io.ReadAll would take ten times as much.
 		io.ReadFull(r.Body, body)

@@ -68,7 +68,7 @@ async fn handle(state: &State, request: Request) -> Response {
 fn main() {
     let state = Rc::new(State::default());
     let ticking = state.clone();
-    tercet::spawn(async move {
+    tercet::spawn_job(async move {
         loop {
             tercet::sleep(Duration::from_millis(10)).await;
             add_one(&ticking.ticks);

@@ -7,6 +7,8 @@ from math import inf
 
 from record import REFUSALS
 
+LONGEST_NEWS = 5  # In seconds. A gateway that is further behind etcd than 2 s counts as down.
+
 
 def _requests(record):
     return ((guest, request) for guest in record.guests.values() for request in guest.requests)
@@ -33,12 +35,21 @@ def _is_documented(request, exchange):
 
 
 def _is_documented_for(record, guest, request, exchange):
-    """For a guest that has halted, that is newer than etcd, or whose calendar is wrong."""
+    """For a guest that has halted, that is new or newer than etcd, or whose calendar is wrong."""
     if exchange.status == 404:
-        return record.is_within("unlisted", guest, exchange)
+        return record.is_within("unlisted", guest, exchange) or _is_news_to_its_gateway(guest, exchange)
     if exchange.status in (502, 503):
         return any(guest.name in window["guests"] for window in record.windows("halted"))
     return exchange.status == 400 and _is_misjudged(record, guest, request, exchange)
+
+
+def _is_news_to_its_gateway(guest, refusal):
+    """An episode calls its own guest at once, and other gateways may give 404 for a moment (G10)."""
+    if not guest.is_of_an_episode:
+        return False
+    knew_at = min((each.ended for request in guest.requests for each in request.exchanges
+                   if each.confirms and refusal.gateway in (each.gateway, each.owner)), default=inf)
+    return refusal.sent < min(knew_at, guest.requests[0].made + LONGEST_NEWS)
 
 
 def _is_misjudged(record, guest, request, refusal):

@@ -4,7 +4,10 @@ import json
 import re
 from bisect import bisect_left
 from collections import defaultdict
+from itertools import pairwise
 from math import inf
+
+from record import Guest, Record, Request
 
 GUESTS_OWN_KEY = re.compile(r'"[0-9a-f]{32}"')  # As guests/checkout makes them.
 STATUS_AGE = 1.5
@@ -54,7 +57,7 @@ def _new_epochs(epochs, request):
 def _repeat_came_first(record, guest, request, copies):
     """A new gateway's repeat was the first that the issuer saw, so its answer was no replay."""
     new_epochs, _ = _new_epochs(_epochs(record, guest), request)
-    held_up = _gateway_was_held_up(record, request)
+    held_up = gateway_was_held_up(record, guest, request)
     # A planned move, and SIGTERM, repeat nothing.
     if not (copies and new_epochs and (held_up or _overlaps(record, "gateway_lost", request))):
         return False
@@ -78,7 +81,8 @@ def each_call_has_one_result(record):
             if request.reply.status == 502:
                 has_no_witness = (
                     verdict == 402 and _repeat_came_first(record, guest, request, calls[charge["card"]])
-                    if guest.may_repeat_calls else _overlaps(record, "gateway_lost", request))
+                    if guest.may_repeat_calls else
+                    _overlaps(record, "gateway_lost", request) or _left_a_starved_gateway(record, guest, request))
                 is_unknown = (has_no_witness and not _retries(guest)
                               and json.loads(request.reply.body).get("issuer_status") == 0)
                 if not is_unknown:
@@ -99,9 +103,20 @@ def _overlaps(record, claim, request):
                for window in record.windows(claim))
 
 
-def _gateway_was_held_up(record, request):
+def _left_a_starved_gateway(record: Record, guest: Guest, request: Request) -> bool:
+    """While the request was open, the machine kept the guest's gateway from running, and the guest left it."""
+    stalls = [each for each in record.events["starved"]
+              if each["start"] < request.reply.ended and request.made < each["end"] + STATUS_AGE]
+    views = ((status["time"], view) for status in record.events["status"]
+             for view in status["guests"] if view["name"] == guest.name)
+    return bool(stalls) and any(
+        before["gateway"] == stall["gateway"] and then < stall["end"] + STATUS_AGE and stall["start"] < now
+        for (then, before), (now, after) in pairwise(views) if after["epoch"] > before["epoch"] for stall in stalls)
+
+
+def gateway_was_held_up(record: Record, guest: Guest, request: Request) -> bool:
     """Then it may have been replaced without knowing, and may send its copy late (G2)."""
-    return _overlaps(record, "gateway_held_up", request)
+    return _overlaps(record, "gateway_held_up", request) or _left_a_starved_gateway(record, guest, request)
 
 
 def _restored_at(record, guest):
@@ -134,7 +149,7 @@ def no_call_is_sent_again(record):
             if len(copies) > 1 and not (guest.may_repeat_calls or _retries(guest)):
                 yield "sent-at-most-once", f"{guest.name}: {copies}"
             late = sum(call["time"] > request.reply.ended for call in copies)
-            if len(copies) > 1 and late > _gateway_was_held_up(record, request):
+            if len(copies) > 1 and late > gateway_was_held_up(record, guest, request):
                 yield "not-sent-again", f"{guest.name}: {copies} for {request}"
             new_epochs, is_sampled = _new_epochs(epochs, request)
             if not _retries(guest) and is_sampled and len(copies) > 1 + new_epochs:

@@ -1,15 +1,12 @@
-"""Credentials change with no failed request (guarantees.md, rotation.md)."""
+"""Credentials change with no failed request (guarantees.md, access.md)."""
 
 from record import SILENCE, UNSENT
 
 from .windows import claims, label
 
-LEAST_PATIENCE = 0.29  # A silence that ends sooner is a broken connection.
-
 
 def _has_failed(exchange):
-    return exchange.status in (UNSENT, 503, 504) or \
-        (exchange.status == SILENCE and exchange.ended - exchange.sent < LEAST_PATIENCE)
+    return exchange.status in (UNSENT, 503, 504) or (exchange.status == SILENCE and not exchange.gave_up)
 
 
 def rotations_fail_no_request(record):

@@ -5,6 +5,8 @@ from itertools import combinations, pairwise
 
 from faults import seats
 
+SAMPLE_SECONDS = 10  # A sample of a quiet guest's decisions may reach so far back.
+
 
 def placement(record):
     for status in record.events["status"]:
@@ -23,7 +25,9 @@ def placement(record):
             held = seats(guest) if len(seats(guest)) == 3 else \
                 [replica["host"] for replica in guest["replicas"]]
             machines = [hosts[host]["machine"] for host in held]
-            if not fewest_seats <= len(machines) <= 3 or len(set(machines)) != len(machines):
+            # Where one of four seats is vacant, the status still shows the fourth as the standby.
+            count = len(held) + (len(held) < 3 and guest.get("seats") == 4 and bool(guest["standby"]))
+            if not fewest_seats <= count <= 3 or len(set(machines)) != len(machines):
                 yield "three-machines", f"{when}: {guest['name']} on {held}, {machines}"
             if guest["standby"] and hosts[guest["standby"]]["machine"] in machines:
                 yield "standby-apart", f"{when}: {guest['name']} on {held}, and {guest['standby']}"
@@ -37,7 +41,8 @@ def decisions(record):
     for sample in record.events["decisions"]:
         name = sample["guest"]
         for batch in sample["batches"]:
-            if not _is_median(batch, decided.get((name, batch["batch"] - 1))):
+            previous = decided.get((name, batch["batch"] - 1))
+            if batch["time_ns"] not in _medians(batch) and not _is_raised(record, sample, batch, previous):
                 yield "median", f"{name}: {batch}"
             if batch["time_ns"] < batch["anchor_ns"]:
                 yield "not-before-anchor", f"{name}: {batch}"
@@ -49,21 +54,31 @@ def decisions(record):
             yield "medians-go-forward", f"{later_place[0]}: {earlier}, then {later}"
 
 
-def _is_median(batch, previous):
-    """Of three hosts' proposals, or of two that are equal.
-
-    Of four proposals, any one may have come after the decision. Other seats may have decided the
-    previous batch, so a median may be raised to its time.
-    """
+def _proposed(batch):
     by_host = {each["host"]: each["time_ns"] for each in batch["proposals"]}
-    times = sorted(time for time in by_host.values() if time is not None)
-    time = batch["time_ns"]
-    medians = times[:1] if len(times) == 2 and times[0] == times[1] else times[1:-1]
-    if len(by_host) < 4:
-        return medians == [time]
+    return sorted(time for time in by_host.values() if time is not None)
+
+
+def _medians(batch):
+    """Of three hosts' proposals, or of two that are equal. Of four, any one may have come after the decision."""
+    times = _proposed(batch)
+    return times[:1] if len(times) == 2 and times[0] == times[1] else times[1:-1]
+
+
+def _is_raised(record, sample, batch, previous):
+    """Other seats may have decided the previous batch, so a median may be raised to its time."""
+    time, times, medians = batch["time_ns"], _proposed(batch), _medians(batch)
+    if not medians or time < medians[0]:
+        return False
+    if previous:
+        return time == previous["time_ns"]
+    hosts = {each["host"] for each in batch["proposals"]}
+    had_other_seats = len(hosts) > 3 or any(
+        {each["host"] for each in view["replicas"]} != hosts
+        for status in record.events["status"] if abs(status["time"] - sample["time"]) < SAMPLE_SECONDS
+        for view in status["guests"] if view["name"] == sample["guest"])
     # A seat's proposals never fall, so one of three is no earlier than a time that was not sampled.
-    is_raised = time == previous["time_ns"] if previous else len(times) < 3 or time <= times[-1]
-    return time in medians or bool(medians and time > medians[0] and is_raised)
+    return had_other_seats and (len(times) < 3 or time <= times[-1])
 
 
 def stopped_guests_leave_nothing(record):

@@ -42,8 +42,11 @@ def replicas_down(record):
         if confirmed := _answered_within(window, requests, lambda each: each.confirms):
             yield "never-on-one", f"{guest.name}, {label(window)}: {confirmed[0]}"
     for window, guest, requests in claims(record, "saves"):
-        if not _answered_within(window, requests, lambda each: each.status == 202):
+        saved = _answered_within(window, requests, lambda each: each.status == 202)
+        if not saved:
             yield "saves-on-two", f"{guest.name}, {label(window)}: no 202"
+        elif (late := min(each.ended for each in saved) - window.get("due", inf)) > 0:
+            yield "short-pause", f"{guest.name}, {label(window)}: its first 202 was {late:.2f} s late"
     for window in record.windows("replies"):
         if not window["replied"]:
             yield "outputs-continue", label(window)

@@ -6,7 +6,7 @@ import json
 from collections import defaultdict
 from dataclasses import replace
 
-from checks import answers, door, operator, tenants, windows
+from checks import answers, calls, door, operator, tenants, windows
 from record import SILENCE
 
 from .episodes import secret_value
@@ -63,7 +63,7 @@ def stores_hold_each_order_once(record):
 def _may_be_unknown(record, guest, request, card):
     """Only the gateway that sent a call saw its answer, and the plain bank cannot be asked again."""
     return card % 3 == PLAIN_BANK and (
-        _overlaps(record, "gateway_lost", request) or _overlaps(record, "gateway_held_up", request)
+        _overlaps(record, "gateway_lost", request) or calls.gateway_was_held_up(record, guest, request)
         or _overlaps(record, "continues", request, guest.name))
 
 

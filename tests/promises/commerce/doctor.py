@@ -1,11 +1,11 @@
 """Shows that no rule of checks.py is blind, as ../doctor.py does for the others."""
 
 import json
-import pickle
 from collections import defaultdict
 from dataclasses import replace
+from functools import cache, partial
 
-from record import Record
+from scenes import Scene, is_caught
 
 from . import checks
 
@@ -13,8 +13,9 @@ KEPT_REQUESTS = 200
 
 
 def _paid(record, partner):
-    return next(request for request in record.guests["shop"].requests if request.reply
-                and int(request.body) % 3 == partner and json.loads(request.reply.body)["status"] == 200)
+    return record.choose([
+        request for request in record.guests["shop"].requests if request.reply
+        and int(request.body) % 3 == partner and json.loads(request.reply.body)["status"] == 200])
 
 
 def _audit(record, name):
@@ -40,7 +41,7 @@ def _charge_again(partner, **fields):
 
 
 def _add_webhook(**fields):
-    return lambda record: record.events["webhook"].append(record.events["webhook"][0] | fields)
+    return lambda record: record.events["webhook"].append(record.choose(record.events["webhook"]) | fields)
 
 
 def _lose_an_old_reply(record):
@@ -73,28 +74,25 @@ FORGERIES = [
 ]
 
 
-def _findings(record):
-    return {finding for check in checks.ALL for finding in check(record)}
+def _findings(record, rule):
+    return {evidence for check in checks.ALL for found, evidence in check(record) if found == rule}
 
 
-def _first_orders(record):
+def _first_orders(record, number):
     guests = {name: replace(guest, requests=guest.requests[:KEPT_REQUESTS])
               for name, guest in record.guests.items()}
     cards = {int(request.body) for guest in guests.values() for request in guest.requests}
     events = record.events
-    return Record(guests, defaultdict(list, {
-        "window": events["window"], "status": events["status"][:1],
+    return Scene(guests, defaultdict(list, {
+        "window": events["window"], "status": events["status"][number:number + 1],
         "charge": [each for each in events["charge"] if each["card"] in cards],
         "webhook": [each for each in events["webhook"] if int(each["body"].split()[0]) in cards],
         "audit": [each | {"orders": [order for order in each["orders"] if order[0] in cards]}
-                  for each in events["audit"]]}))
+                  for each in events["audit"]]}), number)
 
 
 def outcomes(record):
     """(name, whether it adds a finding under its rule) for each forgery."""
-    small = _first_orders(record)
-    original, known = pickle.dumps(small), _findings(small)
+    scenes = cache(partial(_first_orders, record))
     for number, (rule, forgery) in enumerate(FORGERIES):
-        forged = pickle.loads(original)
-        forgery(forged)
-        yield f"{rule} ({number})", any(found == rule for found, _ in _findings(forged) - known)
+        yield f"{rule} ({number})", is_caught(forgery, scenes, partial(_findings, rule=rule))

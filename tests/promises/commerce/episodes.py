@@ -63,11 +63,13 @@ def change_seats(faults, name):
 
 
 def _stop(faults, name, *options):
+    """Returns whether the command said that it had stopped the guest. A lost site also ends one."""
     def is_gone():
         status = faults.cluster.status()
         return status and all(guest["name"] != name for guest in status["guests"])
 
-    await_recovery(faults, lambda: faults.operate("stop", name, "--yes", *options) or is_gone())
+    return "stopped" == await_recovery(
+        faults, lambda: "stopped" if faults.operate("stop", name, "--yes", *options) else is_gone())
 
 
 def _restore(faults, name, *options):
@@ -77,21 +79,22 @@ def _restore(faults, name, *options):
 
 def replace(faults, name):
     with faults.claim("unlisted", [name]), faults.claim("continues", [name]):
-        await_recovery(faults, lambda: faults.operate("restore", name, "--from-archive", "--replace"))
+        await_recovery(faults, lambda: faults.operate("restore", name, "--from-archive", "--replace", "--accept-loss"))
 
 
 def stop_and_continue(faults, name):
     with faults.claim("unlisted", [name]), faults.claim("continues", [name]):
         _stop(faults, name)
-        _restore(faults, name, "--from-archive")
+        _restore(faults, name, "--from-archive", "--accept-loss")
 
 
 def move_by_backup(faults, name):
     file = faults.cluster.folder.parent / "moved.backup"
     with faults.claim("unlisted", [name]), faults.claim("moves_by_backup", [name]):
-        _stop(faults, name, "--backup", file)
+        if _stop(faults, name, "--backup", file, "--plain"):
+            assert file.exists(), "the stop succeeded, and wrote no backup"
         _restore(faults, name, file, "--continue")
-    file.unlink()
+    file.unlink(missing_ok=True)
 
 
 def _any_seat(faults, guest):
@@ -161,7 +164,7 @@ def site_destroyed(faults, guest):
     """Only the archivers' folders and the operator's credentials are left."""
     def is_restored():
         """A move that was cut short may finish from its file first. That guest must not be replaced."""
-        done = faults.cluster.tercet("restore", "--site")
+        done = faults.cluster.tercet("restore", "--site", "--accept-loss")
         faults.note("restore --site", done.stdout.strip(), done.stderr.strip())
         return done.returncode == 0 or (
             faults.episode.startswith("move_by_backup") and ": 1 guest was not restored" in done.stderr
@@ -170,7 +173,7 @@ def site_destroyed(faults, guest):
     with faults.claim("unlisted"), faults.claim("site_lost") as window:
         faults.kill(*faults.cluster.nodes)
         window["killed"] = monotonic()
-        for part in ("hosts", "etcd", "controllers"):
+        for part in ("hosts", "etcd"):
             shutil.rmtree(faults.cluster.folder / part)
         faults.restart()
         faults.await_restarts()

@@ -20,7 +20,7 @@ AUDITED = ("taken", "results", "status", "fired", "early", "booked")
 LARGE_LEDGER = ("--data-mib=2048", "--key-history=60000000")
 # Each guest's share of the orders, and its options. Only the others call `books`.
 SHOPS = {
-    "shop": (0.4, ("--archive=all", "--overlap")),
+    "shop": (0.4, ("--archive=all",)),
     "warehouse": (0.3, ("--archive=all", "--replicas=4", *LARGE_LEDGER)),
     "kiosk": (0.3, ()),
     "books": (0, LARGE_LEDGER),
@@ -32,7 +32,6 @@ class MixedCluster(Cluster):
 
     def __init__(self, build, folder):
         super().__init__(build, folder)
-        self.archivers = ["a1", "a2", "a3"]
         self._compiles = itertools.cycle((platform.machine() == "x86_64", False))
 
     def restart(self, *options):

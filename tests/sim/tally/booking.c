@@ -1,16 +1,22 @@
 // As direct.c, for a guest that books each call's result in its store, and traps if it cannot.
-// While calls are open, a timer takes all the room that it is given.
+// While calls are open, a timer takes all the room that it is given, up to more than the first
+// quota.
 #include <tercet_store.h>
 
 #include "tally.h"
 #include "transport.h"
 
-enum { kTimerPeriod = 100000000, kBookingSize = 9000, kLargestFiller = 100000 };
+enum {
+  kTimerPeriod = 100000000,
+  kBookingSize = 9000,
+  kLargestFiller = 100000,
+  kMostFilled = 3 << 20
+};
 
 const size_t kOwnVariablesSize = 0;
 
 static char zeros[kLargestFiller];
-static uint32_t records, calls_open;
+static uint32_t records, calls_open, filled;
 
 static bool add_record(size_t size) {
   tercet_put(tercet_text_of((const char*)&records, sizeof records), tercet_text_of(zeros, size));
@@ -19,12 +25,13 @@ static bool add_record(size_t size) {
 
 static void fill_store(void) {
   for (size_t size = kLargestFiller; size > 1000; size /= 7) {
-    while (add_record(size)) continue;
+    while (filled < kMostFilled && add_record(size)) filled += size;
   }
 }
 
 // So that the next call is not refused.
 static void empty_store(void) {
+  filled = 0;
   while (records > 0) {
     --records;
     tercet_delete(tercet_text_of((const char*)&records, sizeof records));

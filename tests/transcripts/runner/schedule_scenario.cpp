@@ -47,7 +47,8 @@ void ScheduleScenario::new_gateway() {
 void ScheduleScenario::pass_a_tick() {
   printer_.set_time(now_);
   schedule_.value().on_tick({.can_seal = true}, now_);
-  last_entry_ = {.index = last_entry_.index + 1, .anchor = now_};
+  last_entry_ = {
+      .index = last_entry_.index + 1, .anchor = now_, .inputs = SharedBytes(Bytes(1, '\0'))};
   schedule_->stamp(last_entry_);
   under_way_.push_back({now_, std::max(now_, stalled_until_) + lag_});
   show_changes();

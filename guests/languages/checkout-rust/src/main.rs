@@ -1,4 +1,4 @@
-//! The checkout of docs/payments.md in Rust: it asks an issuer before it approves a charge, and
+//! The checkout of guests/README.md in Rust: it asks an issuer before it approves a charge, and
 //! keeps its sum in the store.
 
 use std::env;

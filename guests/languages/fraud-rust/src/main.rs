@@ -1,4 +1,4 @@
-//! The fraud check of docs/acquirer.md: it says 402 to a charge that would take a card past its
+//! The fraud check of ../../README.md: it says 402 to a charge that would take a card past its
 //! limit for the day.
 
 use std::env;

@@ -1,4 +1,4 @@
-//! The money. docs/payments.md gives the rules, and docs/languages.md lists the keys.
+//! The money. guests/payments/README.md gives the rules.
 
 use std::fmt::Write;
 

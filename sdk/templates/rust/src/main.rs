@@ -1,3 +1,5 @@
+mod payments;
+
 use std::error::Error;
 
 use tercet::{Request, Response, Transaction};
@@ -12,7 +14,10 @@ fn issue(tx: &mut Transaction) -> Result<u64, Box<dyn Error>> {
     Ok(issued + 1)
 }
 
-async fn handle(_request: Request) -> Response {
+async fn handle(request: Request) -> Response {
+    if let ("POST", Some(order)) = (&*request.method, request.path().strip_prefix("/payments/")) {
+        return payments::pay(order, &request.body);
+    }
     let response = match tercet::transact(issue) {
         Ok(number) => {
             println!("Issued number {number}");
@@ -25,5 +30,6 @@ async fn handle(_request: Request) -> Response {
 
 fn main() {
     tercet::nothing_to_save();
+    tercet::on_timer(payments::book);
     tercet::serve(handle);
 }

@@ -10,17 +10,19 @@ const SCALES_MS = [50, 100, 200, 300, 500, 1000, 2000, 5000, 20_000];
 
 export class Lanes {
   #batches = new Map();
+  #lags = new Map(); // Of the slow seats. Within its grace, such a seat still proposes the anchor.
   #newest = { anchor: 0, seenAt: 0 };
 
   // A batch comes again in later answers, by when it may have its slowest proposal too.
   add(decisions) {
     for (const { batch, anchor_ns, time_ns, proposals } of decisions) {
       const anchor = anchor_ns / 1e6;
-      if (!this.#batches.has(batch)) this.#batches.set(batch, { anchor, late: new Map() });
+      if (!this.#batches.has(batch)) this.#batches.set(batch, { anchor, late: new Map(this.#lags) });
       const entry = this.#batches.get(batch);
       entry.median = (time_ns - anchor_ns) / 1e6;
       for (const proposal of proposals) {
-        entry.late.set(proposal.host, (proposal.time_ns - anchor_ns) / 1e6);
+        const late = (proposal.time_ns - anchor_ns) / 1e6;
+        entry.late.set(proposal.host, Math.max(late, entry.late.get(proposal.host) ?? 0));
       }
       if (anchor > this.#newest.anchor) this.#newest = { anchor, seenAt: performance.now() };
     }
@@ -61,6 +63,8 @@ export class Lanes {
   }
 
   show(guest) {
+    const slow = (guest?.replicas ?? []).filter(({ state }) => state === "slow");
+    this.#lags = new Map(slow.map(({ host, lag_ms }) => [host, lag_ms]));
     const chart = byId("lanes");
     const width = chart.clientWidth - MARGIN.left - MARGIN.right;
     const height = chart.clientHeight - MARGIN.bottom;

@@ -146,6 +146,13 @@ groups:
         annotations:
           summary: "No controller leads, so nothing that fails is replaced. Look at the controllers and at etcd."
 
+      - alert: TercetEtcdMemberDown
+        expr: max by (endpoint) (tercet_etcd_member_healthy) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The member of etcd at {{ $labels.endpoint }} is down, cut off or full."
+
       - alert: TercetNodeDown
         expr: up{job="tercet"} == 0 or tercet_ready == 0
         for: 1m
@@ -219,6 +226,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} keeps replicas that etcd does not let it serve. Was etcd restored from an old copy?"
+
+      - alert: TercetClientsCannotConnect
+        expr: rate(tercet_gateway_dials_dropped_total[1m]) + rate(tercet_gateway_handshakes_failed_total[1m]) > 100
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanize }} attempts a second to connect to {{ $labels.node }} end in no handshake."
 
       - alert: TercetSlowReplies
         expr: histogram_quantile(0.99, rate(tercet_gateway_latency_seconds_bucket[1m])) > 0.025

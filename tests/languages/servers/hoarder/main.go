@@ -1,4 +1,4 @@
-// Books each charge in its store. From /hoard on, a timer stores all that it can.
+// Books each charge in its store. From /hoard on, a timer stores 10 MB, as fast as it can.
 package main
 
 import (
@@ -25,8 +25,11 @@ func add(size int) bool {
 }
 
 func hoard() {
-	for range time.Tick(time.Millisecond) {
-		for add(100_000) || add(4000) {
+	for left := 10_000_000; left > 0; time.Sleep(time.Millisecond) {
+		for _, size := range []int{100_000, 4000} {
+			for left > 0 && add(size) {
+				left -= size
+			}
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"log"
 	"net/http"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,9 +42,10 @@ func churn() {
 }
 
 // It has a call open at nearly every moment.
-func charge(url string) {
+func charge(url string, prepare func()) {
 	client := http.Client{Transport: tercet.Transport}
 	for !isStopping.Load() {
+		prepare()
 		if _, err := client.Post(url, "", nil); err == nil {
 			booked.Add(1)
 		}
@@ -61,12 +63,23 @@ func main() {
 	http.HandleFunc("/churn-later", func(http.ResponseWriter, *http.Request) {
 		time.AfterFunc(300*time.Millisecond, func() { fmt.Println("churning"); startJob(churn); startJob(churn) })
 	})
-	http.HandleFunc("/charge", func(_ http.ResponseWriter, r *http.Request) {
-		startJob(func() { charge(r.URL.RawQuery) })
-	})
+	// In the last two, the save begins just before a call. The runtime polls as it restarts the world.
+	for path, prepare := range map[string]func(){
+		"/charge":               func() {},
+		"/charge-after-a-poll":  func() { runtime.ReadMemStats(new(runtime.MemStats)) },
+		"/charge-after-a-sleep": func() { time.Sleep(time.Millisecond) },
+	} {
+		http.HandleFunc(path, func(_ http.ResponseWriter, r *http.Request) {
+			startJob(func() { charge(r.URL.RawQuery, prepare) })
+		})
+	}
 	tercet.OnStop(func() error {
 		isStopping.Store(true)
 		jobs.Wait()
+		if url := os.Getenv("SAYS_GOODBYE"); url != "" {
+			// No response comes in a save, but the call leaves once the upgrade stands.
+			_, _ = (&http.Client{Transport: tercet.Transport, Timeout: time.Millisecond * 100}).Post(url, "", nil)
+		}
 		return nil
 	})
 	tercet.OnUpgrade(func() error { return os.WriteFile("/data/booked", fmt.Append(nil, booked.Load()), 0o600) })

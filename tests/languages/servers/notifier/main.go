@@ -67,6 +67,10 @@ func serve(out http.ResponseWriter, request *http.Request) {
 			tx.DiscardWebhook(body)
 		case "/send":
 			tx.SendWebhook(tercet.Webhook{URL: body})
+		case "/sign":
+			tx.Put("key", nil)
+			key, _ := tx.Get("key")
+			tx.SendWebhook(tercet.Webhook{URL: body, SigningKey: key})
 		case "/get":
 			reply = []byte(strconv.Itoa(countOf(tx, body)))
 		case "/secret":

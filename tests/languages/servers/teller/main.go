@@ -2,7 +2,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"log"
 	"math/rand"
@@ -17,22 +16,19 @@ import (
 )
 
 var (
-	rates       = make(unseenLock, 1)
-	orders      sync.Mutex
-	table       [][]byte
-	flush       = time.AfterFunc(time.Hour, func() {})
-	garbage     []byte
-	dice        *rand.Rand
-	queue       = make(chan time.Duration, 1)
-	batch       = make(chan struct{})
-	neverCalled context.CancelFunc
+	rates   = make(channelLock, 1)
+	orders  sync.Mutex
+	table   [][]byte
+	garbage []byte
+	dice    *rand.Rand
+	queue   = make(chan time.Duration, 1)
+	batch   = make(chan struct{})
 )
 
-// The SDK knows only of those of package sync.
-type unseenLock chan bool
+type channelLock chan bool
 
-func (lock unseenLock) Lock()   { lock <- true }
-func (lock unseenLock) Unlock() { <-lock }
+func (lock channelLock) Lock()   { lock <- true }
+func (lock channelLock) Unlock() { <-lock }
 
 func chargeOnce(lock sync.Locker) {
 	log.Print("ordered")
@@ -48,6 +44,15 @@ func payOut() {
 	for len(booked()) < 8 {
 		charge()
 		book(nothing)
+	}
+}
+
+// With two of these, some goroutine can always run.
+func churn() {
+	for {
+		for began := time.Now(); time.Since(began) < 2*time.Millisecond; {
+		}
+		time.Sleep(time.Millisecond)
 	}
 }
 
@@ -100,12 +105,6 @@ func route(reply http.ResponseWriter, request *http.Request) {
 		reply.Write(booked())
 	case "/book":
 		book(nothing)
-	case "/refresh":
-		rates.Lock()
-		defer rates.Unlock()
-		charge()
-	case "/wait-inside":
-		fmt.Fprint(reply, book(func() error { log.Print("waiting"); rates.Lock(); defer rates.Unlock(); return nil }))
 	case "/wait-inside-for-a-mutex":
 		fmt.Fprint(reply, book(func() error { log.Print("waiting"); orders.Lock(); defer orders.Unlock(); return nil }))
 	case "/call-inside":
@@ -129,15 +128,6 @@ func route(reply http.ResponseWriter, request *http.Request) {
 		charge()
 	case "/charge-once":
 		chargeOnce(rates)
-	case "/charge-under-a-mutex":
-		chargeOnce(&orders)
-	case "/charge-after-a-mutex":
-		orders.Lock()
-		book(nothing)
-		orders.Unlock()
-		for range 6 {
-			charge()
-		}
 	case "/look-under-a-mutex":
 		orders.Lock()
 		defer orders.Unlock()
@@ -146,9 +136,10 @@ func route(reply http.ResponseWriter, request *http.Request) {
 		flush.Reset(time.Minute)
 	case "/pay-out":
 		go payOut()
+	case "/churn-later":
+		time.AfterFunc(4*time.Second, func() { log.Print("churning"); go churn(); go churn() })
 	case "/book-after-a-while":
 		time.AfterFunc(time.Hour, func() {}).Stop()
-		_, neverCalled = context.WithTimeout(context.Background(), time.Hour)
 		bookOnceOpen()
 	case "/unmarked":
 		go func() {
@@ -222,7 +213,11 @@ func route(reply http.ResponseWriter, request *http.Request) {
 	}
 }
 
+// Stopped at the start, so that only a request sets it going.
+var flush = time.AfterFunc(time.Hour, func() {})
+
 func main() {
+	flush.Stop()
 	if os.Getenv("SAVES") != "" {
 		tercet.OnUpgrade(nothing)
 	}
@@ -256,5 +251,6 @@ func main() {
 		log.Fatal(tercet.Serve(http.HandlerFunc(route)))
 	}
 	listener, _ := tercet.Listen()
-	log.Fatal(http.Serve(listener, http.HandlerFunc(route)))
+	server := http.Server{Handler: http.HandlerFunc(route), ReadTimeout: time.Minute, IdleTimeout: time.Minute}
+	log.Fatal(server.Serve(listener))
 }

@@ -28,6 +28,12 @@ func issued() (text []byte) {
 	return text
 }
 
+func bookAndCount(tx *tercet.Tx, timer tercet.Timer) error {
+	count, _ := tx.Get("bookings/" + timer.Name)
+	tx.Put("bookings/"+timer.Name, append(count, '1'))
+	return book(tx, timer)
+}
+
 func runLine(tx *tercet.Tx, out io.Writer, verb, key, argument string) (err error) {
 	switch verb {
 	case "put":

@@ -1,6 +1,28 @@
 package main
 
-import "testing"
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"tercet"
+)
+
+func TestAPaymentIsBookedOutsideTercet(t *testing.T) {
+	bank := httptest.NewServer(http.HandlerFunc(func(reply http.ResponseWriter, _ *http.Request) {
+		reply.WriteHeader(http.StatusPaymentRequired)
+	}))
+	defer bank.Close()
+	t.Setenv("BANK_URL", bank.URL)
+	tercet.OnTimer(book)
+	request, reply := httptest.NewRequest("POST", "/payments/1", strings.NewReader("{}")), httptest.NewRecorder()
+	request.SetPathValue("order", "1")
+	tercet.WithAwait(http.HandlerFunc(pay)).ServeHTTP(reply, request)
+	if reply.Code != http.StatusPaymentRequired || reply.Body.String() != `{"state":"declined"}` {
+		t.Fatal(reply)
+	}
+}
 
 func TestTheStoreWorksOutsideTercet(t *testing.T) {
 	runScript("put a/1 one\nput a/2 two\nput b \nput gone x")

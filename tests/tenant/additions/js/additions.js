@@ -55,5 +55,9 @@ const paths = {
 };
 
 export default {
-  fetch: (request) => (paths[new URL(request.url).pathname] ?? template.fetch)(request),
+  timer(tx, timer) {
+    tx.put(`bookings/${timer.name}`, `${tx.get(`bookings/${timer.name}`) ?? ""}1`);
+    template.timer(tx, timer);
+  },
+  fetch: (request, env) => (paths[new URL(request.url).pathname] ?? template.fetch)(request, env),
 };

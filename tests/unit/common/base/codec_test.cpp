@@ -27,6 +27,25 @@ TEST(Codec, ExtremeNumbersSurviveARoundTrip) {
   EXPECT_EQ(decode<uint64_t>(encode(UINT64_MAX)), UINT64_MAX);
 }
 
+TEST(Codec, NumbersOfEveryLengthAreLeb128WhateverFollowsThem) {
+  for (int bits = 0; bits < 64; ++bits) {
+    for (const uint64_t number :
+         {(uint64_t{1} << bits) - 1, uint64_t{1} << bits, 0xd3a9'5c71'e48b'f627 >> bits}) {
+      Bytes expected;
+      uint64_t rest = number;
+      for (; rest >= 0x80; rest >>= 7) expected += static_cast<char>(rest | 0x80);
+      expected += static_cast<char>(rest);
+      ASSERT_EQ(encode(number), expected);
+      for (size_t after = 0; after < 12; ++after) {
+        const Bytes message = expected + Bytes(after, '\xff');
+        Decoder decoder(message);
+        ASSERT_EQ(decoder.take<uint64_t>(), number);
+        ASSERT_EQ(decoder.rest().size(), after);
+      }
+    }
+  }
+}
+
 TEST(Codec, EveryTruncationIsRejected) {
   const Bytes whole = encode(sample());
   for (size_t size = 0; size < whole.size(); ++size) {

@@ -45,6 +45,18 @@ TEST(Fingerprinter, DependsOnTheOrderOfWordsAndOfBlocks) {
   }
 }
 
+// Key tables and backups hold fingerprints. This number is what 0.3.0 gives.
+TEST(Fingerprinter, GivesWhatItAlwaysHas) {
+  const Fingerprinter fingerprint = keyed_by("seed");
+  Bytes text;
+  uint64_t all = 0;
+  for (size_t size = 0; size < 40'000; size += size < 600 ? 1 : 997) {
+    while (text.size() < size) text += static_cast<char>(text.size() * 131 % 251);
+    all = all * 31 + fingerprint({"POST", ByteView(text).substr(size / 3), text});
+  }
+  EXPECT_EQ(all, 11738971257178290467U);
+}
+
 TEST(Fingerprinter, DependsOnTheSecret) {
   EXPECT_EQ(keyed_by("one")({"text"}), keyed_by("one")({"text"}));
   EXPECT_NE(keyed_by("one")({"text"}), keyed_by("two")({"text"}));

@@ -44,6 +44,33 @@ TEST(Json, RefusesDeepNestingWithoutOverflowingTheStack) {
               testing::HasSubstr("nested"));
 }
 
+TEST(Json, IndentsWhatIsNotEmptyAndEscapesWhatMustBe) {
+  const auto value = json::parse_value(R"({"a":[],"b":[-1,{},"[","\"\n"],"c":{"d":true,"e":2.0}})");
+  EXPECT_EQ(json::print_value(value.value(), true), R"({
+  "a": [],
+  "b": [
+    -1,
+    {},
+    "[",
+    "\"\n"
+  ],
+  "c": {
+    "d": true,
+    "e": 2.0
+  }
+})");
+}
+
+TEST(Json, ReadsAFileThatBeginsWithAByteOrderMark) {
+  EXPECT_EQ(json::parse<Sample>("\xEF\xBB\xBF{\"small\": 1}\r\n").value().small, 1);
+}
+
+TEST(Json, RefusesWhatIsCutShortOrGivenTwice) {
+  for (const char* text : {"", " ", "{", R"({"small":1} x)", "\"\xff\""})
+    EXPECT_EQ(complaint(text), "not valid JSON") << text;
+  EXPECT_EQ(complaint(R"({"small":1,"small":2})"), "the member \"small\" is given twice");
+}
+
 TEST(Json, PrintsBytesThatAreNotTextAsReplacements) {
   EXPECT_EQ(json::print(std::string("a\xff")), "\"a\uFFFD\"");
 }

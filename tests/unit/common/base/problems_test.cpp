@@ -13,13 +13,12 @@ std::string digest_of_problem(const Response& reply) {
   return to_hex(sha256(Bytes(reply.headers) + Bytes(reply.body))).substr(0, 12);
 }
 
-TEST(RepliesOfReplicas, KeepTheirBytesInFormat3) {
+TEST(RepliesOfReplicas, KeepTheirBytes) {
   EXPECT_EQ(digest_of_problem(problem::kKeyTooNew), "ec34fa28315f");
   EXPECT_EQ(digest_of_problem(problem::kTooManyRepeats), "8a6919160caa");
   EXPECT_EQ(digest_of_problem(problem::kKept), "b5ec05cfaf46");
   EXPECT_EQ(digest_of_problem(problem::kKeyTooOld), "72cce3112549");
-  EXPECT_EQ(digest_of_problem(problem::kOtherRequest), "79489c502b93");
-  EXPECT_EQ(digest_of_problem(problem::kOtherCallerInFormat3), "d68a90bf3dc6");
+  EXPECT_EQ(digest_of_problem(problem::kOtherRequestInFormat5), "79489c502b93");
   EXPECT_EQ(digest_of_problem(problem::kCrashed), "ef22c0d8b9c0");
   EXPECT_EQ(digest_of_problem(problem::kOrphaned), "eef61c83edc6");
   EXPECT_EQ(digest_of_problem(problem::kAbandoned), "a38a0787adfe");

@@ -122,6 +122,18 @@ TEST_F(DamageInEtcd, ANewGatewayDoesNotSayThatTheGuestIsUnknown) {
   damage_between_leaders(keys::kGuests + "shop");
   start_gateway("g2");
   wait(1s);
+  EXPECT_TRUE(gateways.at("g2").agent->find("shop").spec);
+
+  // As when the format rises while the guest is quarantined.
+  kill("g2");
+  kill("c1");
+  for (const std::string& prefix : {keys::kGuests, keys::kSpecs})
+    put(keys::in_directory(prefix + "shop"), std::nullopt);
+  start_controller("c1");
+  leader();
+  start_gateway("g2");
+  wait(1s);
+  EXPECT_TRUE(gateways.at("g2").agent->knows_routes());
   EXPECT_FALSE(gateways.at("g2").agent->are_all_listed());
   ASSERT_TRUE(repair());
   EXPECT_TRUE(eventually([&] { return gateways.at("g2").agent->are_all_listed(); }));
@@ -161,10 +173,8 @@ TEST_F(DamageInEtcd, ANewLeaderWritesTheClustersOwnRecordsAgain) {
 }
 
 TEST_F(DamageInEtcd, NodesWriteTheirReportsOfKeptReplicasAgain) {
-  for (const std::string& key : {keys::kKept + "h1", keys::kRemembered + "c1"}) {
-    put(key);
-    EXPECT_TRUE(eventually([&] { return count_keys(key) == 0; })) << key;
-  }
+  put(keys::kKept + "h1");
+  EXPECT_TRUE(eventually([&] { return count_keys(keys::kKept + "h1") == 0; }));
 }
 
 TEST_F(DamageInEtcd, AHeldNameStaysHeld) {

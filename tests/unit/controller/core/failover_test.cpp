@@ -132,6 +132,9 @@ TEST_F(Failover, AGatewayThatCannotFollowEtcdLosesItsGuestsOnceThatMatters) {
   cut_from_etcd("g1");
   EXPECT_FALSE(reaches("g2", 5s));
   kill("h1");
+  EXPECT_TRUE(eventually([&] { return !sits_on("shop", "h1"); }, 200ms));
+  EXPECT_FALSE(reaches("g2", 5s));
+  leader().deploy({{.name = "news"}, "module"}, [](const auto&) {});
   EXPECT_TRUE(reaches("g2", 3s));
 }
 
@@ -218,7 +221,6 @@ TEST_F(Failover, ANewGatewayIsToldOfTheSlipsThatTheLastReported) {
   GuestReport report = owner.reports.begin()->second;
   report.slips = 7;
   report.slip_debt = 100s;
-  report.format = Format::kFourth;
   report.leak.value.debt = 40min;
   owner.agent.value().report(report);
   wait(2ms);
@@ -232,7 +234,6 @@ TEST_F(Failover, ANewGatewayIsToldOfTheSlipsThatTheLastReported) {
 TEST_F(Failover, EachNewGatewayIsToldHowFarTheLogWasSaved) {
   const SavedMark saved{{1}, 77};
   gateways.at("g1").reports.begin()->second.saved = {saved};
-  gateways.at("g1").reports.begin()->second.format = Format::kThird;
   wait(2s);
   kill("g1");
   ASSERT_TRUE(reaches("g2", 1s));
@@ -251,7 +252,6 @@ TEST_F(Failover, AHandoverIsCleanOnlyWhileItsGatewayCannotHaveServedOn) {
   const auto is_clean_after = [&](Duration age, const char* from, const char* to) {
     Gateway& owner = gateways.at(from);
     GuestReport& report = owner.reports.begin()->second;
-    report.format = Format::kThird;
     report.is_handed_over = {true};
     owner.agent.value().report(report);
     wait(age);
@@ -502,11 +502,14 @@ TEST_F(Failover, TheRuleHoldsThroughChurnCrashesAndLostAnswers) {
   }
   wait(15s);
   const Status healed = leader().status().value();
+  size_t seats = 0;
   for (const GuestStatus& guest : healed.guests) {
     EXPECT_EQ(guest.state, GuestState::kServing) << guest.spec.name << ": " << guest.reason;
+    seats += guest.assignment.seats.size();
   }
   // A config and a spec for each seat.
-  EXPECT_EQ(count_keys("/tercet/tenancies/"), 2 * (3 * healed.guests.size()));
+  EXPECT_EQ(count_keys("/tercet/tenancies/"), 2 * seats);
+  EXPECT_EQ(count_keys("/tercet/owned/"), healed.guests.size());
 }
 
 }  // namespace

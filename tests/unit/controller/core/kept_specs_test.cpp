@@ -37,7 +37,7 @@ class LaterSettings : public Stage {
 class LaterFormat : public Stage {};
 
 TEST_F(LaterFormat, IsTakenFromAGuestsLogThoughEtcdListsAnOldHost) {
-  formats_of_hosts.newest = number_of(Format::kThird);
+  formats_of_hosts.newest = number_of(kOldestFormat);
   start_cluster(1, 1, 1);
   formats_of_hosts = known_formats();
   for (const char* host : {"h2", "h3", "h4"}) start_host(host);
@@ -45,10 +45,10 @@ TEST_F(LaterFormat, IsTakenFromAGuestsLogThoughEtcdListsAnOldHost) {
   ASSERT_TRUE(deploy("shop", {{"h2"}, {"h3"}, {"h4"}}));
   kill("h1");
   wait(3s);
-  ASSERT_EQ(record("shop").assignment.format, Format::kThird);
-  format_of_logs = Format::kFourth;
+  ASSERT_EQ(record("shop").assignment.format, kOldestFormat);
+  format_of_logs = Format{known_formats().newest};
   wait(3s);
-  EXPECT_EQ(record("shop").assignment.format, Format::kFourth);
+  EXPECT_EQ(record("shop").assignment.format, Format{known_formats().newest});
 }
 
 TEST_F(LaterSettings, AreTakenFromOneSeatUnderAWholeSeal) {

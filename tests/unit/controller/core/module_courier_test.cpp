@@ -49,7 +49,7 @@ TEST_F(ModulesOnHosts, EtcdNamesOneOnlyOnceTwoSeatsHaveStoredItAndNeverHoldsIt) 
   hosts.at("h2").disk_hangs = false;
   ASSERT_TRUE(deploy("shop", {}, wasm));
   EXPECT_TRUE(holds("h1") && holds("h2"));
-  EXPECT_EQ(count_keys(cluster::keys::kChunks) + count_keys(cluster::keys::kModules), 0u);
+  EXPECT_EQ(count_keys(cluster::keys::kFormat3Modules), 0u);
 }
 
 TEST_F(ModulesOnHosts, ACrowdOfUploadsGoesOutAFewAtATimeAndHungHostsHoldUpNoOthersForLong) {
@@ -91,6 +91,25 @@ TEST_F(ModulesOnHosts, AHostWithNoSeatKeepsItsCopyForAGuestThatIsStartingUnderAN
   EXPECT_FALSE(may_drop("h1", hash, 30s));
 }
 
+TEST_F(ModulesOnHosts, ALeaderThatWakesAfterItsSuccessorHasDiedHasNoCopyDeleted) {
+  start_cluster(3, 1);
+  ASSERT_TRUE(deploy("original", first_three, wasm));
+  ASSERT_TRUE(stop("original"));
+  const std::string first = leader_id(), second = first == "c1" ? "c2" : "c1";
+  Controller& successor = *controllers.at(second).controller;
+  controllers.at(first).process.loop.pause_for(10s);
+  const sim::Instant wakes_at = world.scheduler.now() + 10s;
+  ASSERT_TRUE(eventually([&] { return successor.leads(); }));
+  // No host hears of the guest, and the first leader hears of neither it nor its own fall.
+  for (const std::string id : {"h1", "h2", "h3"}) cut_from_etcd(id);
+  cut_from_etcd(first);
+  wait(wakes_at - world.scheduler.now() - 100ms);
+  successor.deploy({{.name = "shop"}, wasm, first_three}, [](const auto&) {});
+  ASSERT_TRUE(eventually([&] { return count_keys(cluster::keys::kGuests) == 1; }));
+  kill(second);
+  EXPECT_FALSE(may_drop("h1", hash, 5s));
+}
+
 TEST_F(ModulesOnHosts, ALearnerDoesNotBeginWithTheFrozenHostThatItReplaces) {
   start_cluster(4);
   ASSERT_TRUE(deploy("shop", first_three, wasm));
@@ -120,28 +139,6 @@ TEST_F(ModulesOnHosts, ASilentSeatAndALyingSeatCostLessThanHalfASecond) {
   ASSERT_TRUE(ask([&](auto done) { leader().drain({"h1"}, true, done); }));
   ASSERT_TRUE(eventually([&] { return !hosts.at("h4").configs.empty(); }));
   EXPECT_TRUE(fetches_within("h4", 500ms));
-}
-
-TEST_F(ModulesOnHosts, OneLeavesEtcdOnceTheFormatHasRisenAndEverySeatHasASoundCopy) {
-  formats_of_hosts.newest = number_of(Format::kThird);
-  start_cluster(3);
-  ASSERT_TRUE(deploy("shop", {}, wasm));
-  wait(60s);
-  EXPECT_EQ(count_keys(cluster::keys::kChunks), 7u);
-  EXPECT_FALSE(holds("h1"));
-
-  formats_of_hosts = known_formats();
-  for (const HostId& id : first_three) {
-    kill(id.value);
-    start_host(id.value);
-  }
-  hosts.at("h3").disk_hangs = true;
-  wait(60s);
-  EXPECT_EQ(count_keys(cluster::keys::kChunks), 7u);
-
-  hosts.at("h3").disk_hangs = false;
-  EXPECT_TRUE(eventually([&] { return count_keys(cluster::keys::kChunks) == 0; }, 30s));
-  EXPECT_TRUE(holds("h1") && holds("h2") && holds("h3"));
 }
 
 }  // namespace

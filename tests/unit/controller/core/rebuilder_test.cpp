@@ -111,167 +111,13 @@ TEST_F(Rebuild, TakesNoNameFromAGuestThatEtcdLists) {
   EXPECT_THAT(rebuild({.forced = {{7}}}).at(0).reason, HasSubstr("another guest has its name"));
 }
 
-TEST_F(Rebuild, OfTwoNamesakesRefusesTheEarlier) {
-  keep({.id = {7}, .name = "shop"}, kFree);
-  keep({.id = {8}, .name = "shop"}, {{"h1"}, {"h4"}, {"h7"}});
-  const std::vector<RebuildVerdict> verdicts = rebuild();
-  EXPECT_THAT(verdicts.at(0).reason, HasSubstr("has probably been stopped"));
-  EXPECT_EQ(verdicts.at(1).kind, Verdict::kRebuilt);
-}
-
-// The second was deployed under an old copy of etcd, or else by a calendar that was behind.
-TEST_F(Rebuild, OfTwoNamesakesTakesNeitherIfTheirIdsAndTimesDisagree) {
+TEST_F(Rebuild, OfTwoNamesakesTakesNeitherWithoutARegister) {
   keep({.id = {8}, .name = "shop", .born = WallTime(1h)}, kFree);
   keep({.id = {7}, .name = "shop", .born = WallTime(2h)}, {{"h1"}, {"h4"}, {"h7"}});
   for (const RebuildVerdict& verdict : rebuild())
     EXPECT_THAT(verdict.reason, HasSubstr("nothing shows which had it last"));
   EXPECT_FALSE(rebuild({.forced = {{7}}}).at(0).forced) << "no input is given up";
   EXPECT_EQ(record("shop").spec.id.value, 7u);
-}
-
-class ANamesake : public Rebuild {
- protected:
-  void SetUp() override {
-    start_cluster(7, 1, 1);
-    wait(1s);
-    empty = world.etcd.copy();
-  }
-  GuestSpec deploy_shop(const std::vector<HostId>& on) {
-    const GuestSpec spec = deploy("shop", on).value().spec;
-    wait(1s);
-    return spec;
-  }
-  void empty_etcd() {
-    for (const char* id : {"c1", "g1", "h1", "h2", "h3", "h4", "h5", "h6", "h7"}) kill(id);
-    wait(5s);
-    world.etcd.restore(empty);
-    start_cluster(7, 1, 1);
-    ASSERT_TRUE(rebuild().empty());  // Or nothing could be deployed.
-  }
-  // It puts the module into etcd.
-  void deploy_carrier() { ASSERT_TRUE(deploy("carrier", {{"h1"}, {"h4"}, {"h7"}})); }
-
-  const std::vector<HostId> kFirst{{"h1"}, {"h2"}, {"h3"}};
-  sim::Etcd::Copy empty;
-};
-
-TEST_F(ANamesake, ThatWasAbandonedStaysAwayThoughTheLaterOnesHostsAreAway) {
-  const GuestSpec abandoned = deploy_shop(kFirst);
-  ASSERT_TRUE(stop("shop"));
-  const GuestSpec later = deploy_shop(kFree);
-  empty_etcd();
-  deploy_carrier();
-  keep(abandoned, kFirst);
-  EXPECT_THAT(rebuild().at(0).reason, HasSubstr("Start that one's hosts"));
-  keep(later, kFree);
-  rebuild();
-  EXPECT_EQ(record("shop").spec.id, later.id);
-}
-
-TEST_F(ANamesake, ThatWasAbandonedStaysAwayThoughItsIdIsTheHigher) {
-  GuestSpec earlier = deploy_shop(kFirst);
-  empty_etcd();
-  GuestSpec later = deploy_shop(kFree);
-  for (; later.id > earlier.id; later = deploy_shop(kFree)) {
-    earlier = later;
-    empty_etcd();
-  }
-  empty_etcd();
-  deploy_carrier();
-  keep(earlier, kFirst);
-  keep(later, kFree);
-  rebuild();
-  EXPECT_EQ(record("shop").spec.id, later.id);
-}
-
-using FormerSeats = ANamesake;
-
-// The one witness of the swap is lost, and the other two disks are old copies.
-TEST_F(FormerSeats, DoNotPassForCurrentIfTheLeaderRemembersLaterOnes) {
-  const GuestSpec shop = deploy_shop(kFirst);
-  kill("h1");
-  ASSERT_TRUE(eventually([&] { return !sits_on("shop", "h1"); }));
-  wait(1s);
-  empty_etcd();
-  deploy_carrier();
-  keep(shop, kFirst);
-  hosts.at("h3").holdings.clear();
-  EXPECT_THAT(rebuild({.lost = {{"h3"}}}).at(0).reason, HasSubstr("remembers later seats"));
-  EXPECT_TRUE(rebuild({.lost = {{"h3"}}, .forced = {shop.id}}).at(0).forced);
-}
-
-class AForcedRecoveryThatNoDiskHeardOf : public ANamesake {
- protected:
-  void SetUp() override {
-    ANamesake::SetUp();
-    shop = deploy_shop(kFirst);
-    recoveries_held = true;
-    kill("g1");
-    start_gateway("g1");
-    wait(3s);
-    ASSERT_TRUE(ask([&](auto done) { leader().force_recovery("shop", done); }));
-    wait(1s);
-    recoveries_held = false;
-    empty_etcd();
-    deploy_carrier();
-    keep(shop, kFirst);
-  }
-  bool is_suspended() {
-    wait(3s);
-    return record("shop").suspended;
-  }
-
-  GuestSpec shop;
-};
-
-TEST_F(AForcedRecoveryThatNoDiskHeardOf, DoesNotSuspendTheGuestAfterARebuild) {
-  EXPECT_FALSE(rebuild().at(0).forced);
-  EXPECT_FALSE(is_suspended());
-}
-
-TEST_F(AForcedRecoveryThatNoDiskHeardOf, DoesNotSuspendTheGuestIfOnlyAFollowerRemembersIt) {
-  kill("c1");
-  start_controller("c2");
-  ASSERT_EQ(leader_id(), "c2");
-  start_controller("c1");
-  wait(3s);
-  ASSERT_EQ(rebuild().at(0).kind, Verdict::kRebuilt);
-  EXPECT_FALSE(is_suspended());
-}
-
-TEST_F(AForcedRecoveryThatNoDiskHeardOf, DoesNotSuspendTheGuestWhenAControllerComesBackToLead) {
-  kill("c1");
-  start_controller("c2");
-  ASSERT_EQ(leader_id(), "c2");
-  wait(3s);
-  ASSERT_EQ(rebuild().at(0).kind, Verdict::kRebuilt);
-  wait(1s);
-  kill("c2");
-  start_controller("c1");
-  ASSERT_TRUE(eventually([&] { return leader_id() == "c1"; }));
-  EXPECT_FALSE(is_suspended());
-}
-
-TEST_F(AForcedRecoveryThatNoDiskHeardOf, GetsTheGuestRefusedIfAFollowerRemembersItAndASeatIsLost) {
-  kill("c1");
-  start_controller("c2");
-  ASSERT_EQ(leader_id(), "c2");
-  start_controller("c1");
-  wait(3s);
-  hosts.at("h3").holdings.clear();
-  EXPECT_THAT(rebuild({.lost = {{"h3"}}}).at(0).reason, HasSubstr("was once forced"));
-}
-
-TEST_F(AForcedRecoveryThatNoDiskHeardOf, SuspendsTheGuestIfSuchAFollowerComesAfterTheRebuild) {
-  kill("c1");
-  world.etcd.commit({.writes = {{cluster::keys::kRecalled + "c1"}}});  // As if it had been down.
-  start_controller("c2");
-  ASSERT_EQ(leader_id(), "c2");
-  wait(3s);
-  hosts.at("h3").holdings.clear();
-  ASSERT_EQ(rebuild({.lost = {{"h3"}}}).at(0).kind, Verdict::kRebuilt);
-  start_controller("c1");
-  EXPECT_TRUE(is_suspended());
 }
 
 TEST(ARebuiltGuest, AccountsForNoSwapThatItsDisksLacked) {
@@ -285,13 +131,6 @@ TEST(ARebuiltGuest, AccountsForNoSwapThatItsDisksLacked) {
   EXPECT_FALSE(accounts_for(record, {1, {{"h4"}, {"h5"}, {"h6"}}, 5}));
   EXPECT_FALSE(accounts_for(record, {0, seats, 6 + kLeap}));
   EXPECT_FALSE(accounts_for(record, {1, seats, 5 + 2 * kLeap}));
-}
-
-TEST_F(AForcedRecoveryThatNoDiskHeardOf, MayHaveGoneOnFromASeatThatIsLost) {
-  hosts.at("h3").holdings.clear();
-  EXPECT_THAT(rebuild({.lost = {{"h3"}}}).at(0).reason, HasSubstr("was once forced"));
-  EXPECT_TRUE(rebuild({.lost = {{"h3"}}, .forced = {shop.id}}).at(0).forced);
-  EXPECT_FALSE(is_suspended());
 }
 
 TEST_F(Rebuild, LeavesAGuestWhoseLastTwoUpgradesWereUndoneOpenToAChangeOfSettings) {

@@ -65,7 +65,6 @@ TEST_F(Shares, ANewGuestTakesTheFreeOneThatOwesLeast) {
 }
 
 TEST_F(Shares, ADebtOfBitsStaysWithItsShareEvenUnderANewLeader) {
-  format_of_logs = Format::kFourth;
   leak_debts[start("lucky").value().spec.id] = 1h;
   wait(100ms);
   ASSERT_TRUE(stop("lucky"));
@@ -77,7 +76,6 @@ TEST_F(Shares, ADebtOfBitsStaysWithItsShareEvenUnderANewLeader) {
 
 // A sibling has a share of its own, which the tenant's bound counts.
 TEST_F(Shares, NoOrderOfDeploymentsShedsADebtOfBits) {
-  format_of_logs = Format::kFourth;
   set_quota(2);
   leak_debts[start("first").value().spec.id] = 1h;
   ASSERT_TRUE(start("second"));

@@ -20,5 +20,22 @@ TEST_F(ASlowRestore, HasTimeToServeOnceItsHostsHaveStoredIt) {
   EXPECT_TRUE(outcome.value());
 }
 
+TEST_F(ASlowRestore, HasTimeForItsArchiversToCopyALargeState) {
+  start_cluster(3, 1);
+  gateways.at("g1").unreachable = {"h1"};
+  guests_have_snapshots = true;
+  Deployment deployment{{.name = "shop"}, "module"};
+  deployment.origin = std::make_shared<const Bytes>("a backup");
+  std::optional<Outcome<GuestStatus>> outcome;
+  leader().deploy(deployment, [&](Outcome<GuestStatus> answer) { outcome = std::move(answer); });
+  wait(2s);
+  snapshot_mib[record("shop").spec.id] = 1400;
+  wait(2min);
+  EXPECT_FALSE(outcome);
+  wait(1min);
+  ASSERT_TRUE(outcome);
+  EXPECT_FALSE(outcome.value());
+}
+
 }  // namespace
 }  // namespace tercet::controller

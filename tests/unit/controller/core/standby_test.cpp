@@ -72,6 +72,53 @@ TEST_F(Standbys, ComeWhenAGuestHasGrownAndGoWhenItHasShrunkToHalf) {
   EXPECT_FALSE(has_one_at(31));
 }
 
+TEST_F(Standbys, AGuestThatHasLostASeatHasOneForAnHourAndItsNeighbourHasNone) {
+  start_cluster(9, 1, 1);
+  deploy_sized("shop", 0, {{"h1"}, {"h2"}, {"h3"}});
+  deploy_sized("till", 0, {{"h4"}, {"h5"}, {"h6"}});
+  fail_over("shop", 0);
+  wait(50s);
+  EXPECT_EQ(standby_of("shop"), "");
+  wait(15s);
+  EXPECT_TRUE(record("shop").assignment.has_four_seats());
+  wait(58min);
+  EXPECT_TRUE(record("shop").assignment.has_four_seats());
+  wait(1min);
+  EXPECT_EQ(standby_of("shop"), "");
+  EXPECT_EQ(record("till").assignment.version, 2u);
+}
+
+TEST_F(Standbys, ASecondLossBringsOneAtOnceAndANewLeaderKeepsIt) {
+  start_cluster(9);
+  deploy_sized("shop", 0, {});
+  fail_over("shop", 0);
+  wait(1s);
+  fail_over("shop", 1);
+  ASSERT_TRUE(eventually([&] { return record("shop").assignment.has_four_seats(); }, 2s));
+  kill(leader_id());
+  wait(10s);
+  EXPECT_TRUE(record("shop").assignment.has_four_seats());
+}
+
+TEST_F(Standbys, ADebtThatDelaysRepliesBringsOne) {
+  start_cluster(12);
+  for (const char* name : {"shop", "till"}) deploy_sized(name, 0, {});
+  leak_debts[record("shop").spec.id] = kFreeLeakDebt + 1s;
+  leak_debts[record("till").spec.id] = kFreeLeakDebt;
+  wait(65s);
+  EXPECT_NE(standby_of("shop"), "");
+  EXPECT_EQ(standby_of("till"), "");
+}
+
+TEST_F(Standbys, APrecautionTakesNoHostsLastSlotAndIsNotMissed) {
+  start_cluster(6, 1, 1, /*slots=*/1);
+  deploy_sized("shop", 0, {});
+  fail_over("shop", 0);
+  wait(70s);
+  EXPECT_EQ(standby_of("shop"), "");
+  EXPECT_FALSE(status("shop").needs_standby);
+}
+
 class FourSeats : public Standbys {
  protected:
   Outcome<GuestStatus> ask_for_four(const std::string& name, const std::string& tenant = "") {
@@ -102,12 +149,6 @@ TEST_F(FourSeats, ARestoredGuestStartsWithThreeUntilThereIsAFourthHost) {
   EXPECT_EQ(seats().size(), kSeats);
   start_host("h4");
   EXPECT_TRUE(eventually([&] { return seats().size() == kMostSeats; }));
-}
-
-TEST_F(FourSeats, AreRefusedInFormat3) {
-  formats_of_hosts.newest = number_of(Format::kThird);
-  start_cluster(4);
-  EXPECT_THAT(ask_for_four("shop").error().message, HasSubstr("needs format 4"));
 }
 
 TEST_F(FourSeats, ADeadOneIsRetiredAtOnceAndAnotherIsBuilt) {
@@ -211,40 +252,6 @@ TEST_F(FourSeats, ALostOneIsBuiltAgainBeforeAnySeatMovesForAZone) {
     EXPECT_EQ(sits_on("shop", seat.host.value), seat.host != lost);
 }
 
-class StandbysOfFormat3 : public Standbys {
- protected:
-  StandbysOfFormat3() { formats_of_hosts.newest = number_of(Format::kThird); }
-};
-
-TEST_F(StandbysOfFormat3, TakeOverEachSeatWithTheReplicaThatTheyHave) {
-  start_cluster(9);
-  deploy_sized("shop", kLarge, {{"h1"}, {"h2"}, {"h3"}});
-  for (size_t seat = 0; seat < kSeats; ++seat) {
-    const std::string ready = standby_of("shop");
-    const uint64_t config = hosts.at(ready).configs.at(0).version;
-    start_host(fmt::format("empty{}", seat));
-    wait(10s);
-    swaps_held = true;
-    kill(record("shop").assignment.seats[seat].host.value);
-    ASSERT_TRUE(eventually([&] { return record("shop").assignment.learner.has_value(); }));
-    EXPECT_EQ(record("shop").assignment.learner->named_in, config);
-    swaps_held = false;
-    wait(1s);
-    EXPECT_TRUE(sits_on("shop", ready));
-  }
-}
-
-TEST_F(StandbysOfFormat3, StandByAgainWhenASlowSeatRecovers) {
-  start_cluster(9);
-  deploy_sized("shop", kLarge, {{"h1"}, {"h2"}, {"h3"}});
-  const std::string ready = standby_of("shop");
-  swaps_held = hosts.at("h1").slow = true;
-  ASSERT_TRUE(eventually([&] { return record("shop").assignment.learner.has_value(); }));
-  hosts.at("h1").slow = false;
-  ASSERT_TRUE(eventually([&] { return !record("shop").assignment.learner; }));
-  EXPECT_EQ(standby_of("shop"), ready);
-}
-
 TEST_F(Standbys, AreOnAFourthMachineOrNowhere) {
   for (int n = 1; n <= 9; ++n) machine_of[fmt::format("h{}", n)] = fmt::format("m{}", n % 3);
   start_cluster(9);
@@ -294,6 +301,36 @@ TEST_F(Standbys, CountInAHostsMemoryAndMakeWayForASeatThatIsDown) {
   ASSERT_THAT((std::vector{standby_of("one"), standby_of("two")}),
               testing::UnorderedElementsAre("h7", ""));
   EXPECT_EQ(fail_over(standby_of("one").empty() ? "one" : "two", 0), "h7");
+}
+
+TEST_F(Standbys, KeysCountAgainstAHostOnlyOnceTheyHaveGoneToDisk) {
+  format_of_logs = Format::kSixth;
+  memory_of_hosts = 2 * ReplicaMemory(GuestSpec{}).total_mib() + 10;
+  start_cluster(7);
+  deploy_sized("busy", 0, {{"h1"}, {"h2"}, {"h3"}});
+  const Deployment neighbour{{.name = "next"}, "module", {{"h1"}, {"h4"}, {"h5"}}};
+  ASSERT_TRUE(try_deploy(neighbour));
+  ASSERT_TRUE(stop("next"));
+  with_keys_on_disk.insert(record("busy").spec.id);
+  wait(2s);
+  EXPECT_FALSE(try_deploy(neighbour));
+
+  with_keys_on_disk.clear();
+  kill(leader_id());
+  wait(5s);
+  const auto refused = try_deploy(neighbour);
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().kind, Refusal::Kind::kNoRoom) << refused.error().message;
+}
+
+TEST_F(Standbys, KeysThatHaveGoneToDiskDoNotKeepTheirGuestFromAReplacement) {
+  format_of_logs = Format::kSixth;
+  memory_of_hosts = ReplicaMemory(GuestSpec{}).total_mib() + 10;
+  start_cluster(4);
+  deploy_sized("busy", 0, {{"h1"}, {"h2"}, {"h3"}});
+  with_keys_on_disk.insert(record("busy").spec.id);
+  ASSERT_TRUE(eventually([&] { return record("busy").keys_went_to_disk; }));
+  EXPECT_EQ(fail_over("busy", 0), "h4");
 }
 
 // By the placement rule the forgotten host is the only one that can take the seat.

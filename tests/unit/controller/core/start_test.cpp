@@ -78,8 +78,7 @@ TEST_F(Starting, AStopAtAnyMomentOfAStartLeavesNothingBehind) {
   }
   wait(30s);
   for (const std::string& prefix :
-       {cluster::keys::kGuests, cluster::keys::kSpecs, cluster::keys::kReplicaConfigs,
-        cluster::keys::kModules, std::string("/tercet/chunks/")}) {
+       {cluster::keys::kGuests, cluster::keys::kSpecs, cluster::keys::kReplicaConfigs}) {
     EXPECT_EQ(count_keys(prefix), 0u) << prefix;
   }
 }
@@ -94,44 +93,8 @@ TEST_F(Starting, ANewGuestOfAnOldNameIsAnother) {
   EXPECT_NE(second.seed, first.seed);
 }
 
-TEST_F(Starting, AHostGetsALargeModuleOnlyIfItMatchesItsHash) {
-  formats_of_hosts.newest = number_of(Format::kThird);
-  start_cluster(3);
-  const Bytes wasm = world.random.bytes(4 * cluster::kChunkSize);
-  const std::string hash = deploy("shop", {}, wasm)->spec.module;
-  wait(30s);
-
-  const std::string key = cluster::keys::chunk(hash, 1);
-  const Bytes chunk = *world.etcd.list(key).items.at(0).value;
-  world.etcd.commit({{}, {{key, Bytes(chunk.size(), 'x')}}});
-  std::optional<Bytes> fetched;
-  const Lifetime asker;
-  hosts.at("h1").agent->modules().fetcher().fetch(
-      hash, [&](const SharedBytes& bytes) { fetched = bytes.view(); }, asker.observe());
-  EXPECT_FALSE(eventually([&] { return fetched.has_value(); }, 1s));
-  world.etcd.commit({{}, {{key, chunk}}});
-  ASSERT_TRUE(eventually([&] { return fetched.has_value(); }));
-  EXPECT_TRUE(*fetched == wasm);
-}
-
-TEST_F(Starting, AModuleIsCompressedInEtcdAndReachesAHostAsItWas) {
-  formats_of_hosts.newest = number_of(Format::kThird);
-  start_cluster(3);
-  const Bytes wasm = to_hex(world.random.bytes(4 * cluster::kChunkSize));
-  const std::string hash = deploy("shop", {}, wasm)->spec.module;
-  EXPECT_EQ(hash, to_hex(sha256(wasm)));
-  EXPECT_EQ(count_keys("/tercet/chunks/"), 5u);
-
-  Bytes fetched;
-  const Lifetime asker;
-  hosts.at("h1").agent->modules().fetcher().fetch(
-      hash, [&](const SharedBytes& got) { fetched = got.view(); }, asker.observe());
-  EXPECT_TRUE(eventually([&] { return fetched == wasm; }));
-}
-
 // A host may find an upgrade in its guest's log before etcd has told it of that.
 TEST_F(Starting, AHostSeeksAModuleThatItHasNotHeardOfForAsLongAsItIsAskedTo) {
-  formats_of_hosts.newest = number_of(Format::kThird);
   start_cluster(3);
   std::vector<Bytes> fetched;
   const auto take = [&](const SharedBytes& wasm) { fetched.emplace_back(wasm.view()); };
@@ -141,7 +104,7 @@ TEST_F(Starting, AHostSeeksAModuleThatItHasNotHeardOfForAsLongAsItIsAskedTo) {
                                                   Lifetime().observe());
   wait(1s);
   for (const Bytes wasm : {"wanted", "given up"}) {
-    world.etcd.commit({{}, {{cluster::keys::chunk(to_hex(sha256(wasm)), 0), wasm}}});
+    hosts.at("h1").agent->modules().fetcher().supply(to_hex(sha256(wasm)), wasm);
   }
   wait(1s);
   EXPECT_EQ(fetched, std::vector<Bytes>{"wanted"});

@@ -51,11 +51,11 @@ TEST_F(StoredSpecs, ANodeThatHearsOfARecordBeforeItsSpecGoesOnAsItWasUntilThatCo
   };
 
   world.etcd.on_revision = [](const auto&) {};
-  world.etcd.commit({.writes = {{keys::kGuests + "shop", print_record(guest)},
-                                {config_key, print_record(placement)}}});
+  world.etcd.commit({.writes = writes_of(guest)});
+  world.etcd.commit({.writes = {{config_key, print_record(placement)}}});
   expect_on_both(old_epoch, 0);
-  world.etcd.commit(
-      {.writes = {{keys::kSpecs + "shop", spec}, {config_key + keys::kSpecSuffix, spec}}});
+  world.etcd.commit({.writes = writes_of_spec("shop", spec)});
+  world.etcd.commit({.writes = {{config_key + keys::kSpecSuffix, spec}}});
   expect_on_both(guest.assignment.epoch, 1);
 }
 

@@ -34,10 +34,10 @@ class UnsoundRecords : public Stage {
     const std::string key = keys::replica_config({"h1"}, sound.spec.id);
     auto placement = parse_record<PlacementRecord>(*world.etcd.list(key).items.at(0).value).value();
     guest.spec_checksum = placement.config->spec_checksum = checksum(spec);
-    world.etcd.commit({.writes = {{keys::kGuests + "shop", print_record(guest)},
-                                  {keys::kSpecs + "shop", spec},
-                                  {key, print_record(placement)},
-                                  {key + keys::kSpecSuffix, spec}}});
+    std::vector<Store::Write> all{{key, print_record(placement)}, {key + keys::kSpecSuffix, spec}};
+    std::ranges::move(writes_of(guest), std::back_inserter(all));
+    std::ranges::move(writes_of_spec("shop", spec), std::back_inserter(all));
+    world.etcd.commit({.writes = all});
     wait(1s);
   }
   const Assignment& at_gateway() { return gateways.at("g1").guests.at(sound.spec.id); }

@@ -61,7 +61,9 @@ TEST_F(Upgrading, NeverLowersTheFormatOfAGuestsSettings) {
   formats_of_hosts.newest = number_of(kOldestFormat);
   for (const char* id : {"c1", "c2", "h5"}) kill(id);
   sim::Process operators(world, "operator");
-  operators.store.commit({{}, {{cluster::keys::kFormat, std::nullopt}}}, [](const auto&) {});
+  operators.store.commit(
+      {{}, {{cluster::keys::kFormat, cluster::print_record(cluster::FormatRecord{})}}},
+      [](const auto&) {});
   wait(1s);
   start_host("h5");
   start_controller("c1");
@@ -143,20 +145,6 @@ TEST_F(Upgrading, ThatDoesNotEndKeepsNoCallersTokenFromBeingRevokedForGood) {
   EXPECT_EQ(record("shop").spec.caller_token_hash, "new");
   end("");
   EXPECT_EQ(await(answer).value().spec.caller_token_hash, "new");
-}
-
-TEST_F(Upgrading, IsNoSuccessIfTheTokenThatCameWithItIsNotInForce) {
-  UpgradeOrder order{"one", shop, {revision_of(shop)}};
-  order.upgrade.to.caller_token_hash = "ordered";
-  const Answer answer = std::make_shared<Answer::element_type>();
-  leader().upgrade(order, [answer](Outcome<GuestStatus> outcome) { *answer = std::move(outcome); });
-  ASSERT_TRUE(ask([&](auto done) {
-    leader().set_caller_token("shop", {TokenChange::Kind::kReplace, "other"}, done, {});
-  }));
-  end("");
-  const Outcome<GuestStatus> outcome = await(answer);
-  ASSERT_FALSE(outcome);
-  EXPECT_THAT(outcome.error().message, HasSubstr("not with the callers' token that you gave"));
 }
 
 TEST_F(Upgrading, WithNoModuleIsRefusedWhileTheGuestRunsALaterRevisionThanEtcdKnows) {

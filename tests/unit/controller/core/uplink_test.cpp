@@ -1,4 +1,5 @@
 #include "cluster/records/keys.h"
+#include "common/base/codec.h"
 #include "unit/controller/core/stage.h"
 
 namespace tercet::controller {

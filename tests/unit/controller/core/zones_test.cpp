@@ -96,8 +96,69 @@ TEST_F(Zones, TwoSeatsShareAZoneOnlyWhileAnotherIsAway) {
   EXPECT_EQ(leader().status()->spare_zones, 0u);
 
   for (const std::string& id : lost) start_host(id, 6);
-  EXPECT_TRUE(holds_within(300, [&] { return leader().status()->guests_sharing_a_zone == 0; }));
+  ASSERT_TRUE(holds_within(200, [&] { return leader().status()->guests_sharing_a_zone < 61; }));
+  EXPECT_TRUE(holds_within(30, [&] { return leader().status()->guests_sharing_a_zone == 0; }));
   EXPECT_EQ(learners_added, 121u);
+}
+
+TEST_F(Zones, AGuestThatHasLostManyHostsGetsItsThirdZoneBackAtOnce) {
+  start_fleet(12, 12, 3, 12);
+  ASSERT_TRUE(deploy("shop"));
+  for (int crash = 0; crash < 4; ++crash) {
+    const std::string seat = record("shop").assignment.seats.front().host.value;
+    kill(seat);
+    ASSERT_TRUE(eventually([&] { return !sits_on("shop", seat); }));
+    start_host(seat);
+    wait(200ms);
+  }
+  const std::vector<std::string> lost = lose(zone_of, "z1");
+  ASSERT_TRUE(holds_within(10, [&] { return leader().status()->guests_sharing_a_zone == 1; }));
+  for (const std::string& id : lost) start_host(id);
+  EXPECT_TRUE(holds_within(10, [&] { return leader().status()->guests_sharing_a_zone == 0; }));
+}
+
+TEST_F(Zones, AZoneThatItsGatewayCouldNotReachIsUsedAgainSoon) {
+  start_fleet(9, 9, 3, 12);
+  ASSERT_TRUE(deploy("shop"));
+  Gateway& gateway = gateways.at(record("shop").assignment.gateway.value);
+  gateway.unreachable = {"h1", "h4", "h7"};
+  ASSERT_TRUE(holds_within(50, [&] { return leader().status()->guests_sharing_a_zone == 1; }));
+  gateway.unreachable.clear();
+  EXPECT_TRUE(holds_within(50, [&] { return leader().status()->guests_sharing_a_zone == 0; }));
+}
+
+TEST_F(Zones, ALeaderThatVanishesWithAZoneIsNotTakenForBusyWithIt) {
+  start_fleet(66, 12, 3, 6);
+  deploy_guests(30);
+  start_controller("c2");
+  wait(2s);
+  controllers.at("c1").process.loop.pause_for(1h);
+  for (auto& [id, host] : hosts) {
+    if (zone_of[id] == "z1") host.process.loop.pause_for(1h);
+  }
+  world.etcd.timeout = 100ms;
+  world.etcd.available = false;
+  wait(1800ms);
+  world.etcd.available = true;
+  const Duration back_at = world.scheduler.now();
+  ASSERT_TRUE(eventually([&] { return controllers.at("c2").controller->leads(); }));
+  EXPECT_LT(to_seconds(world.scheduler.now() - back_at), 1.2);
+}
+
+TEST_F(Zones, FourSeatsThatLoseOneWithTheirGatewayBuildNoLearner) {
+  start_fleet(12, 12, 4, 12);
+  ASSERT_TRUE(ask<GuestStatus>([&](auto done) {
+    leader().deploy({{.name = "shop", .asks_for_four_replicas = {true}}, "module"}, done);
+  }));
+  ASSERT_TRUE(eventually([&] { return record("shop").assignment.has_four_seats(); }));
+  const Assignment before = record("shop").assignment;
+  for (const HostId& seat : before.seat_hosts()) replaying.insert(seat);
+  kill(before.gateway.value);
+  kill(before.seats.front().host.value);
+  wait(500ms);
+  replaying.clear();
+  EXPECT_TRUE(eventually([&] { return !sits_on("shop", before.seats.front().host.value); }, 1s));
+  EXPECT_EQ(learners_added, 0u);
 }
 
 TEST_F(Zones, ALostMachinesLearnersAreSpreadOverItsZoneThoughOneMachineIsEmpty) {

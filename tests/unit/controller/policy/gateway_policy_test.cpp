@@ -45,23 +45,6 @@ TEST_F(Gateways, OneWithNoOtherTenantsGuestOnTheSeatsIsChosenThoughItIsBusier) {
   EXPECT_EQ(chosen(), "g3");
 }
 
-TEST_F(Gateways, AGuestThatCallsWaitsRatherThanGoToOneThatRepeatsCalls) {
-  upgrade_gateway(1);
-  upgrade_gateway(2);
-  add_guests(1, 6);
-  add_guests(2, 6);
-  for (auto& [id, guest] : guests) guest.record.spec.allowed_calls = {"https://bank.test"};
-  rebalancer.on_gateway_changed(observe(), gateway(3));
-  EXPECT_EQ(rebalance_for(10s), 0u);
-
-  const Guest& caller = guests.at(first_guest_on(1));
-  EXPECT_EQ(choose_next_gateway(observe(), caller, gateway(1)), gateway(2));
-  status_of(gateway(2)).leaving = true;
-  EXPECT_EQ(choose_next_gateway(observe(), caller, gateway(1)), std::nullopt);
-  upgrade_gateway(3);
-  EXPECT_EQ(choose_next_gateway(observe(), caller, gateway(1)), gateway(3));
-}
-
 TEST_F(Gateways, TenantsShareOneRatherThanMakeAnotherBusy) {
   add_guest({1, 5, 6}, "rival", 1);
   add_guest({2, 7, 8}, "other", 1);

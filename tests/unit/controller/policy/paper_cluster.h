@@ -25,7 +25,6 @@ class PaperCluster {
   void dedicate_gateway(int number, const Tenant& tenant) {
     gateways_.at(gateway(number)).tenant = tenant;
   }
-  void upgrade_gateway(int number) { gateways_.at(gateway(number)).formats = known_formats(); }
   void kill_host(int number);
   NodeStatus& status_of(const HostId& id) { return nodes_.at(id.value); }
   NodeStatus& status_of(const GatewayId& id) { return nodes_.at(id.value); }

@@ -51,6 +51,15 @@ TEST_F(Repairs, AMachinesWorthBeginWithinAQuarterOfASecondAndNoMore) {
   EXPECT_TRUE(queue.is_congested());
 }
 
+TEST_F(Repairs, ALargeFleetHasOneUnderWayForEachHostThatIsLeft) {
+  for (int n = 0; n < 600; ++n) ask(Harm::kHostIsLost);
+  for (int n = 0; n < 397; ++n) set_host(10'000 + n, 4, "rack");
+  pass(325ms);
+  EXPECT_EQ(begun.size(), 400u);
+  pass(1s);
+  EXPECT_EQ(begun.size(), 400u);
+}
+
 TEST_F(Repairs, WhileGatewaysLagFewAreUnderWayAndTheWorstHarmGoesFirst) {
   for (int n = 0; n < 16; ++n) ask(Harm::kHostIsLost);
   ask(Harm::kGuestIsPaused, "other");

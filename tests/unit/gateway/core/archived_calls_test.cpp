@@ -9,7 +9,6 @@ class ArchivedCalls : public Stage {
   ArchivedCalls() {
     spec.name = "checkout";
     spec.env = {"ISSUER_URL=http://issuer.test/"};
-    assignment.format = Format::kFourth;
   }
 
   void charge() {
@@ -37,8 +36,6 @@ TEST_F(ArchivedCalls, StillWaitUnderAnEtcdThatHasForgottenTheArchivers) {
 // The test is the archiver, and only notes when entries come.
 class ArchiveBatches : public Stage {
  protected:
-  ArchiveBatches() { assignment.format = std::max(spec.format, Format::kFourth); }
-
   void SetUp() override {
     Stage::SetUp();
     call();
@@ -65,6 +62,17 @@ class ArchiveBatches : public Stage {
     return world.scheduler.now() - sent;
   }
 
+  // The gateway is stalled, so it hears of that in the turn in which the next batch is due.
+  bool is_archived_if_given_up_in_a_stall() {
+    time_to_archive(1);
+    inputs_came_ = false;
+    call();
+    EXPECT_FALSE(inputs_came_);
+    gateway_process->loop.pause_for(ArchiveLinks::kBatchPeriod);
+    gateway_process->loop.defer([this] { gateway->unassign(spec.id); });
+    return world.scheduler.run_until([&] { return inputs_came_; }, 1s);
+  }
+
   // It confirms nothing, so it is owed all the entries each time that its link opens.
   Index first_entry_after_losing_the_link() {
     link_.reset();
@@ -74,18 +82,25 @@ class ArchiveBatches : public Stage {
     return first_entry_;
   }
 
+  unsigned hurries = 0;
+
  private:
   void accept(std::unique_ptr<Link> link) {
     link_ = std::move(link);
     link_->start({std::bind_front(&ArchiveBatches::on_frame, this), [] {}});
+    link_->send(
+        encode(archive::ForGuest<archive::ToGateway>{.message = archive::SetView{1, {{"a1", 1}}}}));
   }
   void on_frame(const SharedBytes& frame) {
     if (!std::exchange(has_hello_, true)) return;
     for (Decoder decoder(frame); !decoder.at_end();) {
       const auto [succession, guest, epoch, message] =
           decoder.take<archive::ForGuest<archive::FromGateway>>();
+      if (std::holds_alternative<archive::AskHead>(message))
+        link_->send(encode(succession, guest, epoch, archive::ToGateway(archive::Head{})));
       if (std::holds_alternative<archive::OpenFeed>(message))
         link_->send(encode(succession, guest, epoch, archive::ToGateway(archive::StoredLog{})));
+      hurries += std::holds_alternative<archive::HurryEntries>(message);
       if (const auto* saved = std::get_if<archive::SavedEntries>(&message)) {
         inputs_came_ |= std::ranges::any_of(*saved->packed.unpack(), &protocol::Entry::is_batch);
         if (first_entry_ == 0) first_entry_ = saved->first;
@@ -102,16 +117,18 @@ class ArchiveBatches : public Stage {
   Index first_entry_ = 0;
 };
 
-TEST_F(ArchiveBatches, WaitForTheirPeriodUnlessTheyHave512KiB) {
-  for (const size_t size : {8 << 10, 32 << 10}) {
+TEST_F(ArchiveBatches, WaitForTheirPeriodUnlessTheyAreLarge) {
+  for (const size_t size : {8 << 10, 64 << 10}) {
     const Duration took = time_to_archive(size);
     EXPECT_GT(took, 200ms);
     EXPECT_LT(took, 300ms);
   }
-  // An open bug: that of a guest of format 3 waits all the same.
-  const Duration took = time_to_archive(512 << 10);
-  EXPECT_EQ(took < 50ms, spec.format >= Format::kFourth);
-  EXPECT_LT(took, 300ms);
+  EXPECT_LT(time_to_archive(512 << 10), 50ms);
+  EXPECT_EQ(hurries, 0u);
+}
+
+TEST_F(ArchiveBatches, LeaveThoughTheirGuestWasTheGatewaysLast) {
+  EXPECT_TRUE(is_archived_if_given_up_in_a_stall());
 }
 
 class ArchiveBatchesOfACaller : public ArchiveBatches {
@@ -126,6 +143,7 @@ class ArchiveBatchesOfACaller : public ArchiveBatches {
 TEST_F(ArchiveBatchesOfACaller, LeaveOnceACallWaitsForThem) {
   const Bytes charge = R"({"card":1,"amount":2,"note":")" + Bytes(32 << 10, 'x') + "\"}";
   EXPECT_LT(time_to_archive({"POST", "/charge", "", charge}), 150ms);
+  EXPECT_EQ(hurries, 1u);
 }
 
 TEST_F(ArchiveBatches, AreKeptForAnArchiverThatHasJustLostItsLink) {

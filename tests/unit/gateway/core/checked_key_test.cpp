@@ -8,10 +8,7 @@ namespace {
 
 class CheckedKeys : public Stage {
  protected:
-  CheckedKeys() {
-    spec.format = assignment.format = Format::kThird;
-    spec.caller_token_hash = to_hex(sha256("ours"));
-  }
+  CheckedKeys() { spec.caller_token_hash = to_hex(sha256("ours")); }
 
   const Heard& repeat(uint64_t token) {
     Heard& heard = answers.emplace_back();
@@ -27,7 +24,6 @@ class CheckedKeys : public Stage {
 TEST_F(CheckedKeys, OneThatLacksItsTokenIsToBeSentAgain) {
   pass_a_checkpoint();
   call(CheckedKey::join("key", "ours"));
-  assignment.format = Format::kFirst;  // As after a rebuild by the last release.
   start_gateway();
   for (const char* when : {"during the recovery", "after it"}) {
     for (const Heard* heard : {&repeat(0), &repeat(mark_of_token(spec.caller_token_hash)),

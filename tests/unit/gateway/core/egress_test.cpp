@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "gateway/core/bystanders.h"
 #include "sim/fakes/world.h"
 
 namespace tercet::gateway {
@@ -31,7 +32,7 @@ class EgressTest : public testing::Test, private protocol::Sequencer::Effects {
     egress.take({kind, held++, start + 1s + made, large.slice(large.view().substr(0, size))});
     egress.poll();
   }
-  void note(const Output& output, RealTime leave_at) {
+  void note(const Output& output, RealTime leave_at, Duration) {
     const VirtualTime now = sequencer.clock().virtual_time(leave_at);
     left.push_back(
         {output.id, output.payload.size(), now, now - step_of_release(spec.timing, output.at)});
@@ -48,10 +49,12 @@ class EgressTest : public testing::Test, private protocol::Sequencer::Effects {
   UsageMeter usage{process.loop};
   const GuestSpec usual_spec;
   PendingRequests pending{usual_spec, usage};
+  Bystanders bystanders{process.loop, process.network};
   ScheduledEgress egress{spec,
                          process.loop,
                          sequencer,
                          pending,
+                         bystanders,
                          {std::bind_front(&EgressTest::note, this), [](VirtualTime, RealTime) {},
                           [this] { egress.poll(); }}};
   uint64_t held = 0;

@@ -51,7 +51,6 @@ TEST_F(FalseDebt, AHostThatChoosesWhenALastingTroubleEndsPaysForThatChoice) {
 }
 
 TEST_F(FalseDebt, ALongStallOfTwoHostsIsOneRowOfCharges) {
-  if (spec.format == Format::kThird) GTEST_SKIP() << "needs the long grace of format 4";
   double last_stall = 0;
   for (int stall = 0; stall < 4; ++stall) {
     const double before = bits();

@@ -42,12 +42,7 @@ TEST_F(Halts, ANewGatewayAcknowledgesNothingThoughTheReplicasAreSlowToRepeatTheH
 }
 
 // A held guest keeps whatever its gateway does not dismiss.
-class HaltsInTheThirdFormat : public Halts {
- protected:
-  HaltsInTheThirdFormat() { spec.format = assignment.format = test::tested_format(); }
-};
-
-TEST_F(HaltsInTheThirdFormat, TheInputsOfTheFatalBatchGetTheirTrueOutcomes) {
+TEST_F(Halts, ARepeatOfAnInputOfTheFatalBatchGetsTheSameOutcome) {
   post("before");
   post("fatal", "/trap");
   post("after");
@@ -57,7 +52,7 @@ TEST_F(HaltsInTheThirdFormat, TheInputsOfTheFatalBatchGetTheirTrueOutcomes) {
   EXPECT_EQ(statuses, (std::deque<uint16_t>{200, 502, 503, 503}));
 }
 
-TEST_F(HaltsInTheThirdFormat, AnInputThatHasHadIts202IsNeverSaidToBeDropped) {
+TEST_F(Halts, AnInputThatHasHadIts202IsNeverSaidToBeDropped) {
   kill_host(2);
   world.scheduler.run_for(1s);
   post("fatal", "/trap");
@@ -75,7 +70,7 @@ TEST_F(HaltsInTheThirdFormat, AnInputThatHasHadIts202IsNeverSaidToBeDropped) {
   EXPECT_EQ(fresh, 503);
 }
 
-TEST_F(HaltsInTheThirdFormat, RepeatsAreAnsweredThoughWhatIsKeptMakesABacklog) {
+TEST_F(Halts, RepeatsAreAnsweredThoughWhatIsKeptMakesABacklog) {
   const Bytes upload(kMaxBody, 'x');
   post("before", "/doze");
   world.scheduler.run_for(100ms);
@@ -92,7 +87,7 @@ TEST_F(HaltsInTheThirdFormat, RepeatsAreAnsweredThoughWhatIsKeptMakesABacklog) {
   EXPECT_EQ(statuses, (std::deque<uint16_t>{200, 409, 503}));
 }
 
-class BackupsOfAGuestThatHalts : public HaltsInTheThirdFormat {
+class BackupsOfAGuestThatHalts : public Halts {
  protected:
   // The guest halts a second later, and has not taken the request.
   Index order_snapshot_while_a_request_waits() {
@@ -129,10 +124,11 @@ TEST_F(BackupsOfAGuestThatHalts, LeaveTheOutcomeOfARequestThatWaitsInThemUnknown
   EXPECT_EQ(later.verdict, Verdict::kReplied);
 }
 
-TEST_F(HaltsInTheThirdFormat, ARequestWhoseOutcomeWasUnknownIsReportedAsOneThatMayBeKept) {
+TEST_F(Halts, ARequestWhoseOutcomeWasUnknownIsReportedAsOneThatMayBeKept) {
   ASSERT_TRUE(is_answered(send("first")));
   ASSERT_FALSE(report().has_acknowledged.value);
-  for (Machine& machine : machines) machine.process->loop.pace.guest = 20s;
+  // A job takes at least a quarter of its pace, which is longer than the wait for a reply.
+  for (Machine& machine : machines) machine.process->loop.pace.guest = 1min;
   const Heard& waiting = send("slow");
   ASSERT_TRUE(is_answered(waiting, 15s));
   ASSERT_EQ(waiting.verdict, Verdict::kUnknown);

@@ -39,8 +39,7 @@ TEST_F(Ladder, AfterAStallOfTwoSecondsAGuestWithBudgetIsBackWithinHalfASecond) {
   stall_under_load(2s);
   send_steadily(500ms);
   EXPECT_LE(time_a_call(), latency_on(0));
-  EXPECT_EQ(report().counters.slips, 4u)
-      << "a late step, a congestion, and a late median that is so late as to count twice";
+  EXPECT_EQ(report().counters.slips, 2u) << "a late step and a congestion";
 }
 
 TEST_F(Ladder, AStallWithinGraceIsOneSlip) {
@@ -138,7 +137,6 @@ TEST_F(GatewayFailures, DoNotCostAHighRungAgain) {
 }
 
 TEST_F(GatewayFailures, DoNotCostAHighRungAgainAfterAFewStallsOfTwoHosts) {
-  if (test::tested_format() == Format::kThird) GTEST_SKIP() << "needs the meter of format 4";
   for (int each = 0; each < 5; ++each) {
     comes_to([](const GuestReport& guest) { return guest.rung == 0; });
     stall_under_load(1800ms);
@@ -150,7 +148,6 @@ TEST_F(GatewayFailures, DoNotCostAHighRungAgainAfterAFewStallsOfTwoHosts) {
 
 // The leak meter charges stalls of only two hosts. That debt outlasts them, and the gateway too.
 TEST_F(GatewayFailures, OpenBugDoNotCostAHighRungAgainAfterManyStallsOfTwoHosts) {
-  if (test::tested_format() == Format::kThird) GTEST_SKIP() << "needs the meter of format 4";
   bool always_came_down = true;
   for (int stall = 0; stall < 12; ++stall) {
     always_came_down &= comes_to([](const GuestReport& guest) { return guest.rung == 0; });
@@ -203,6 +200,7 @@ TEST_F(GatewayFailuresWithNoOffers, ExcuseTheBatchesThatTheyLeaveUndecided) {
     world.fabric.slow_down(name(host), {0ms, 0ms});
     start_host(host);
   }
+  world.scheduler.run_for(2500ms);  // Beyond the grace.
   fail_over();
   time_a_call();
   EXPECT_GT(report().counters.slips_by_kind[static_cast<size_t>(SlipKind::kLateMedian)], 0u);

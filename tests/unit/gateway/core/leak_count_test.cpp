@@ -1,7 +1,6 @@
 // The leak meter charges just the stalls that one host could have prevented.
 #include <gtest/gtest-spi.h>
 
-#include "common/base/format_rules.h"
 #include "stage.h"
 
 namespace tercet::gateway {
@@ -43,7 +42,6 @@ TEST_F(OneHostsBits, LengthenTheDeadlineUntilSuchStallsShowNoMore) {
   EXPECT_EQ(after_a_stall_of({0, 1}).bits(), before.leak.value.bits());
   EXPECT_EQ(report().slips, before.slips);
   EXPECT_EQ(report().slowdown + report().counters.refused, 0u);
-  if (!format_rules::logs_leak_debt(before.format)) return;
   start_gateway();
   ASSERT_TRUE(reaches(GuestState::kServing));
   EXPECT_GT(report().leak.value.debt, before.leak.value.debt - 10s);
@@ -51,7 +49,6 @@ TEST_F(OneHostsBits, LengthenTheDeadlineUntilSuchStallsShowNoMore) {
 
 // An open bug, so the promise is expected to fail. This test fails once the bug is gone.
 TEST_F(OneHostsBits, OpenBugOutliveAGatewayThatIsLostAmidASlip) {
-  if (!format_rules::logs_leak_debt(spec.format)) GTEST_SKIP() << "its log holds no such debt";
   call();
   for (const size_t host : {0, 1}) machines[host].process->loop.pause_for(300ms);
   send();
@@ -74,45 +71,15 @@ TEST_F(OneHostsBits, OpenBugOutliveAGatewayThatIsLostAmidASlip) {
   EXPECT_LT(forgiven, time_to_pay_off(1)) << "only the last try is lost";
 }
 
-TEST_F(OneHostsBits, OncePaidOffLetTwoSlowDisksMoveTheMedianAgain) {
-  if (spec.format >= Format::kFifth) GTEST_SKIP() << "its counts hold for only some random draws";
-  for (int round = 1; round <= 2 || report().counters.late_medians <= 50; ++round) {
-    ASSERT_LE(round, 10);
-    const uint64_t before = report().counters.late_medians;
-    const Duration usual = std::exchange(machines[0].process->loop.pace.log, 96ms);
-    machines[1].process->loop.pace.log = 192ms;  // On average, they take 60 and 120 ms.
-    for (int tick = 0; tick < 125; ++tick, world.scheduler.run_for(spec.timing.tick)) send();
-    machines[0].process->loop.pace.log = machines[1].process->loop.pace.log = usual;
-    world.scheduler.run_for(5s);
-    EXPECT_GT(report().counters.late_medians, before);
-    world.scheduler.run_for(report().leak.value.debt);
-  }
+TEST_F(OneHostsBits, AreAllThatTwoSlowDisksShowSinceTheyMoveNoMedian) {
+  machines[0].process->loop.pace.log = 96ms;
+  machines[1].process->loop.pace.log = 192ms;  // On average, they take 60 and 120 ms.
+  for (int tick = 0; tick < 1000; ++tick, world.scheduler.run_for(spec.timing.tick)) send();
+  EXPECT_GT(report().leak.value.bits(), 0);
+  EXPECT_EQ(report().counters.late_medians, 0u);
 }
 
-TEST_F(OneHostsBits, OncePaidOffLetTwoSlowDisksMoveTheMedianAgainUnlessSlipsComeFirst) {
-  if (spec.format < Format::kFifth) GTEST_SKIP() << "the test above covers those formats";
-  int excused = 0;
-  for (int round = 1; round <= 2 || report().counters.late_medians <= 50; ++round) {
-    const auto bits_before = report().leak.value.bits();
-    const uint64_t before = report().counters.late_medians;
-    const Duration usual = std::exchange(machines[0].process->loop.pace.log, 96ms);
-    machines[1].process->loop.pace.log = 192ms;  // On average, they take 60 and 120 ms.
-    for (int tick = 0; tick < 125; ++tick, world.scheduler.run_for(spec.timing.tick)) send();
-    const bool is_in_debt = report().leak.value.bits() - bits_before >= 16;
-    machines[0].process->loop.pace.log = machines[1].process->loop.pace.log = usual;
-    world.scheduler.run_for(5s);
-    // A guest that owes 16 bits has no late medians, and slips may run that up first.
-    if (report().counters.late_medians == before) {
-      EXPECT_TRUE(is_in_debt);
-      ASSERT_LE(++excused, 1);
-    } else {
-      ASSERT_GE(report().counters.late_medians, before + 4);
-    }
-    world.scheduler.run_for(report().leak.value.debt);
-  }
-}
-
-// The scenes of SlowDisks and TwoHostsAreSlow in tests/cluster, where the machine decides the debt.
+// The scene of SlowDisks in tests/cluster, where the machine decides the debt.
 class AMinuteAfterSlowDisks : public Stage {
  protected:
   AMinuteAfterSlowDisks() { spec.timing.deadline = 45ms; }
@@ -127,20 +94,21 @@ class AMinuteAfterSlowDisks : public Stage {
   }
 };
 
-TEST_F(AMinuteAfterSlowDisks, AGuestIsBackOnRungZero) {
+// What the same slow disks cost differs widely with the draws, so both cases occur.
+class AMinuteAfterAnySlowDisks : public AMinuteAfterSlowDisks,
+                                 public testing::WithParamInterface<uint64_t> {
+ protected:
+  AMinuteAfterAnySlowDisks() { world.random = sim::Random(GetParam()); }
+};
+
+TEST_P(AMinuteAfterAnySlowDisks, AGuestIsBackOnRungZeroUnlessItOwesTooMuchForALook) {
   slow_disks_and_wait(96ms, 96ms);
-  EXPECT_EQ(report().rung, 0);
+  constexpr double kMostBitsForALook = 54;
+  EXPECT_EQ(report().rung == 0, report().leak.value.bits_owed() <= kMostBitsForALook)
+      << report().leak.value.bits_owed();
 }
 
-TEST_F(AMinuteAfterSlowDisks, OpenBugTheyMoveTheMedianAgain) {
-  bool always_moved = true;
-  for (int round = 0; round < 2; ++round) {
-    const uint64_t before = report().counters.late_medians;
-    slow_disks_and_wait(96ms, 192ms);
-    always_moved &= report().counters.late_medians > before;
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(always_moved), "always_moved");
-}
+INSTANTIATE_TEST_SUITE_P(Seeds, AMinuteAfterAnySlowDisks, testing::Range<uint64_t>(1, 7));
 
 }  // namespace
 }  // namespace tercet::gateway

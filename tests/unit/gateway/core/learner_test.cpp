@@ -140,6 +140,35 @@ TEST_F(FarLearners, CatchUpWithAGuestThatStaysBusy) {
   EXPECT_LT(time_to_build(), 1s);
 }
 
+class LearnersOfALargeNewGuest : public Learners {
+ protected:
+  void SetUp() override {
+    spec.name = "payments";
+    spec.env = {"STATE_MIB=32"};
+    spec.memory_mib = 128;
+    ages = {};
+    Learners::SetUp();
+  }
+};
+
+TEST_F(LearnersOfALargeNewGuest, StartItAfreshAndReplayItsLogUntilItHasASnapshot) {
+  for (int checkpoints = 0; checkpoints < 3; ++checkpoints) {
+    call();
+    pass_a_checkpoint();
+  }
+  EXPECT_EQ(report().snapshot_mib, 32);
+  replace_first_host();
+  EXPECT_LT(time_to_build(), 2s);
+  EXPECT_EQ(report().counters.divergences, 0);
+  for (const int seat : {1, 2})
+    EXPECT_EQ(machines[seat].host->counters().snapshot_bytes_supplied, 0);
+}
+
+TEST_F(LearnersOfALargeNewGuest, HaveASnapshotToFetchWithinMinutesThoughItIsIdle) {
+  call();
+  EXPECT_TRUE(world.scheduler.run_until([&] { return report().snapshot_mib >= 32; }, 125s));
+}
+
 class LearnersOfALargeGuest : public Learners {
  protected:
   void SetUp() override {
@@ -149,6 +178,7 @@ class LearnersOfALargeGuest : public Learners {
     Learners::SetUp();
     call();
     pass_a_checkpoint();
+    ASSERT_TRUE(gateway->order_snapshot(spec.id, 0));
     call();
     pass_a_checkpoint();
   }

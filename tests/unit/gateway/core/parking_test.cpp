@@ -63,8 +63,6 @@ class ParkingOfACallingGuest : public Parking {
 
 class PausesOfACallingGuest : public ParkingOfACallingGuest {
  protected:
-  PausesOfACallingGuest() { spec.format = assignment.format = Format::kFourth; }
-
   // By the guest's clock, of a call that is open through `pause`, and answered by its end.
   Duration time_a_call_across(const std::function<void()>& pause) {
     world.scheduler.run_for(1s);

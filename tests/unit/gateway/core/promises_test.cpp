@@ -11,13 +11,12 @@ class Promises : public Stage, public testing::WithParamInterface<ReleaseRule> {
  protected:
   Promises() { spec.timing.release = GetParam(); }
 
-  // Two hosts are still slow. Only a rung that covers them may give a batch its earliest time.
-  void expect_last_median_late_by(Duration least, Rung sealed_on) {
-    const std::vector<trace::Decided> decisions = gateway->decisions_of(spec.id);
-    const trace::Decided& last = decisions.back();
-    const VirtualTime earliest = std::max(last.anchor, decisions.at(decisions.size() - 2).time);
-    if (GetParam() == ReleaseRule::kScheduled && last.time == earliest) {
-      EXPECT_GE(wait_on(spec.timing, sealed_on), least);
+  // Two hosts have been slow by so much, which a schedule's grace of 2 s covers.
+  void expect_last_median_late_by(Duration least) {
+    const trace::Decided last = gateway->decisions_of(spec.id).back();
+    if (spec.timing.is_scheduled()) {
+      EXPECT_EQ(last.time, last.anchor);
+      EXPECT_EQ(report().counters.late_medians, 0u);
       EXPECT_GT(report().leak.value.bits(), 0);
     } else {
       EXPECT_GE(last.time, last.anchor + least);
@@ -44,6 +43,7 @@ TEST_P(Promises, AnIdleGuestCostsNoSyncs) {
 }
 
 TEST_P(Promises, DeliveryIsAtTheMiddleOfThreeDifferentProposals) {
+  if (spec.timing.is_scheduled()) GTEST_SKIP() << "see TwoHostsBeyondTheLongGraceMoveTheMedian";
   world.fabric.slow_down("h0", {60ms, 0ms});
   world.fabric.slow_down("h1", {120ms, 0ms});
   send();
@@ -82,7 +82,7 @@ TEST_P(Promises, EveryBatchIsDecidedAheadWhateverTheLullBeforeIt) {
   EXPECT_EQ(report().counters.missed_ticks, 0u);
 }
 
-TEST_P(Promises, OffersLapseSoThatTwoPausedHostsMoveTheMedian) {
+TEST_P(Promises, OffersLapseSoThatTwoPausedHostsAreAskedToPropose) {
   call();
   for (const size_t host : {0, 1}) machines[host].process->loop.pause_for(100ms);
   send();
@@ -90,49 +90,33 @@ TEST_P(Promises, OffersLapseSoThatTwoPausedHostsMoveTheMedian) {
   call();
   const trace::Decided decided = gateway->decisions_of(spec.id).back();
   EXPECT_FALSE(decided.ahead);
-  EXPECT_GT(decided.time, decided.anchor + 50ms);
+  expect_last_median_late_by(50ms);
 }
 
-Duration latest_median(const std::vector<trace::Decided>& decisions) {
-  Duration latest{};
-  for (const trace::Decided& each : decisions) latest = std::max(latest, each.time - each.anchor);
-  return latest;
-}
-
-TEST_P(Promises, TwoHostsBehindASlowNetworkMoveTheMedianOfASteadyGuest) {
+TEST_P(Promises, TwoHostsBehindASlowNetworkMoveTheMedianBeyondTheGrace) {
   for (const char* host : {"h0", "h1"}) world.fabric.slow_down(host, {40ms, 0ms});
   for (int i = 0; i < 100; ++i) {
     send();
     world.scheduler.run_for(spec.timing.tick);
   }
-  const Rung rung = report().rung;
   call();
-  EXPECT_GE(latest_median(gateway->decisions_of(spec.id)), 40ms);
-  expect_last_median_late_by(40ms, rung);
+  expect_last_median_late_by(40ms);
 }
 
-// The episode `two_slow_hosts:network` of tests/promises, where no busy machine can add a slip.
-class AScheduledProbe : public Stage {
- protected:
-  AScheduledProbe() { spec.timing.deadline = 76ms; }
-};
+class AScheduledProbe : public Stage {};
 
-TEST_F(AScheduledProbe, HasItsMedianMovedByMuchOfTheDelayOfTwoHosts) {
-  for (int count = 0; count < 100; ++count, world.scheduler.run_for(10ms)) send();
-  const VirtualTime slowed = gateway->decisions_of(spec.id).back().anchor;
-  const auto late_before = report().counters.late_medians;
-  for (const char* host : {"h0", "h1"}) world.fabric.slow_down(host, {200ms, 0ms});
-  for (int count = 0; count < 20; ++count, world.scheduler.run_for(10ms)) send();
-  ASSERT_TRUE(is_answered(answers.back(), 5s));
-  std::vector<Duration> shifts;
-  for (const trace::Decided& batch : gateway->decisions_of(spec.id)) {
-    const bool was_offered = batch.anchor <= slowed + 25ms + spec.timing.tick;
-    if (!was_offered) shifts.push_back(batch.time - batch.anchor);
-  }
-  ASSERT_GT(shifts.size(), 10u);
-  std::ranges::sort(shifts);
-  EXPECT_GE(shifts[shifts.size() / 2], Duration(200ms) * 25 / 80);
-  EXPECT_GT(report().counters.late_medians, late_before);
+TEST_F(AScheduledProbe, TwoHostsBeyondTheLongGraceMoveTheMedian) {
+  call();
+  machines[0].process->loop.pause_for(2200ms);
+  machines[1].process->loop.pause_for(2400ms);
+  world.scheduler.run_for(spec.timing.grace + 2 * spec.timing.tick);  // Until their offers lapse.
+  const Heard& heard = send();
+  ASSERT_TRUE(is_answered(heard, 10s));
+
+  const trace::Decided decided = gateway->decisions_of(spec.id).back();
+  EXPECT_GT(decided.time, decided.anchor + 2s);
+  EXPECT_GE(VirtualTime(Duration(heard.field("now_ns"))), decided.time);
+  EXPECT_EQ(report().counters.late_medians, 1u);
 }
 
 TEST_P(Promises, HostsThatLogBatchesButDoNotRunThemLeaveTheMedianAlone) {
@@ -145,16 +129,14 @@ TEST_P(Promises, HostsThatLogBatchesButDoNotRunThemLeaveTheMedianAlone) {
   EXPECT_EQ(report().counters.late_medians, 0u);
 }
 
-TEST_P(Promises, TwoHostsThatTakeBatchesButLogThemLateMoveTheMedian) {
+TEST_P(Promises, TwoHostsThatTakeBatchesButLogThemLateMoveTheMedianBeyondTheGrace) {
   machines[0].process->loop.pace.log = machines[1].process->loop.pace.log = 200ms;
   for (int i = 0; i < 20; ++i) {
     send();
     world.scheduler.run_for(spec.timing.tick);
   }
-  const Rung rung = report().rung;
   ASSERT_TRUE(is_answered(answers.back(), 2s));
-  EXPECT_GT(latest_median(gateway->decisions_of(spec.id)), spec.timing.grace);
-  expect_last_median_late_by(spec.timing.grace + 1ns, rung);
+  expect_last_median_late_by(spec.timing.grace + 1ns);
 }
 
 TEST_P(Promises, AGatewayThatIsLateForEveryTickStillSeals) {
@@ -226,6 +208,19 @@ TEST_P(Promises, NoInputIsAcknowledgedOnOneLog) {
   EXPECT_FALSE(is_answered(heard, 490ms));
   EXPECT_TRUE(is_answered(heard, 2s));
   EXPECT_EQ(heard.verdict, Verdict::kSaved);
+}
+
+TEST_P(Promises, NoUuid7IsAcknowledgedThatMayBeRefusedForItsAge) {
+  const auto verdict_for = [&](Duration lead) {
+    const int64_t stamp = (machines[0].process->loop.wall_time() + lead).time_since_epoch() / 1ms;
+    const Heard& heard =
+        send(fmt::format("{:08x}-{:04x}-7000-8000-000000000000", stamp >> 16, stamp & 0xffff),
+             Await::kSaved);
+    EXPECT_TRUE(is_answered(heard));
+    return heard.verdict;
+  };
+  for (const Duration lead : {-50s, 0s, 50s}) EXPECT_EQ(verdict_for(lead), Verdict::kSaved);
+  for (const Duration lead : {-70s, 70s, 600s}) EXPECT_EQ(verdict_for(lead), Verdict::kReplied);
 }
 
 TEST_P(Promises, NoOutputLeavesOnOneCopy) {

@@ -3,7 +3,6 @@
 
 #include <gmock/gmock.h>
 
-#include "common/base/format_rules.h"
 #include "common/exchange/problems.h"
 #include "gateway/requests/overdue_requests.h"
 #include "stage.h"
@@ -66,12 +65,8 @@ TEST_F(Retries, OneWithOtherCredentialsNeverGetsTheOriginalsReply) {
     send("key", Await::kReply, {}, 1, headers);
   }
   ASSERT_TRUE(is_answered(original, 5s) && is_answered(answers.back(), 5s));
-  // In format 3, a replica of the last release may vote on the same refusal.
-  const char* const words = format_rules::identifies_callers(test::tested_format())
-                                ? "used with other credentials or headers, so"
-                                : "used with other credentials, so";
   for (const Heard& other : answers | std::views::reverse | std::views::take(3)) {
-    EXPECT_THAT(other.body, testing::HasSubstr(words));
+    EXPECT_THAT(other.body, testing::HasSubstr("used with other credentials or headers, so"));
   }
 }
 
@@ -81,7 +76,7 @@ TEST_F(Retries, OneWithoutTheOriginalsSignatureDoesNotJoinIt) {
   const Heard& other = send("key");
   ASSERT_TRUE(is_answered(original, 5s) && is_answered(other, 5s));
   EXPECT_GT(batches(), before);
-  EXPECT_NE(other.replayed, format_rules::compares_signatures(test::tested_format()));
+  EXPECT_FALSE(other.replayed);
 }
 
 TEST_F(Retries, ARequestThatIsWithdrawnBeforeItsSealingIsNeverDeliveredAndItsRetryIsNew) {
@@ -121,8 +116,8 @@ TEST_F(Retries, RequestsWithNoKeyAreNeverJoined) {
 
 bool is_replayed_to_a_retry(const Response& response) {
   bool replayed = false;
-  join_retry([](const Answer&) {}, [&](const Answer& answer) { replayed = answer.reply.replayed; },
-             test::tested_format())({.verdict = Verdict::kReplied, .reply = {false, response}});
+  join_retry([](const Answer&) {}, [&](const Answer& answer) { replayed = answer.reply.replayed; })(
+      {.verdict = Verdict::kReplied, .reply = {false, response}});
   return replayed;
 }
 

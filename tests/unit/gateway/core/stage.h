@@ -20,6 +20,7 @@ class Stage : public testing::Test {
     std::string body;
     bool replayed = false;
     sim::Instant when{};
+    Duration held{};
 
     int64_t field(const std::string& name) const {
       return std::stoll(body.substr(body.find('"' + name + "\":") + name.size() + 3));
@@ -94,7 +95,7 @@ class Stage : public testing::Test {
         spec.id, {key, {.method = "GET", .target = "/", .headers = headers, .body = body}}, await,
         [this, &heard](const Answer& answer) {
           heard = {answer.verdict, Bytes(answer.reply.response.body), answer.reply.replayed,
-                   instant_of(answer)};
+                   instant_of(answer), answer.held};
         },
         {connection, gateway_process->loop.received_at()});
     return heard;

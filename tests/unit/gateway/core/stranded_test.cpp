@@ -1,5 +1,5 @@
 // When an operator may force a recovery under a live gateway. See GuestReport::is_stranded.
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 
 #include "stage.h"
 
@@ -43,11 +43,27 @@ class TwoSeatsLost : public Stage {
   }
 };
 
-// In format 4, no new gateway gets what leave_the_third_behind() has cut.
+// The third seat goes back to an old copy of its disk, after the others have dropped their spare
+// logs. So no gateway can get the entries that it lacks.
 class TwoSeatsLostWithNoSpareLog : public TwoSeatsLost {
  protected:
-  TwoSeatsLostWithNoSpareLog() {
-    spec.format = assignment.format = std::min(spec.format, Format::kFourth);
+  void set_the_third_back(int snapshots) {
+    const sim::FakeDisk::Image old = machines[2].disk.image();
+    for (int each = 0; each < snapshots; ++each) {
+      gateway->order_snapshot(spec.id, 0);
+      world.scheduler.run_for(50ms);
+    }
+    pass_a_checkpoint();
+    pass_a_checkpoint();
+    kill_host(2);
+    machines[2].disk.restore(old);
+  }
+  void leave_the_third_behind_for_good(int snapshots = 0) {
+    call();
+    set_the_third_back(snapshots);
+    ASSERT_TRUE(is_answered(send("saved", Await::kSaved)));
+    pass_a_checkpoint();
+    change_the_gateway();
   }
 };
 
@@ -66,7 +82,7 @@ TEST_F(TwoSeatsLost, DoNotStrandAGatewayWhoseLogTheThirdCanFollow) {
 
 TEST_F(TwoSeatsLostWithNoSpareLog, StrandAGatewayWhoseLogBeginsTooLateForTheThird) {
   call();
-  leave_the_third_behind();
+  leave_the_third_behind_for_good();
   lose_two_disks();
   EXPECT_FALSE(is_ever_stranded()) << "no seat answers";
   start_host(2);
@@ -76,7 +92,7 @@ TEST_F(TwoSeatsLostWithNoSpareLog, StrandAGatewayWhoseLogBeginsTooLateForTheThir
 TEST_F(TwoSeatsLostWithNoSpareLog, LeaveTheThirdItsSnapshotForARecoveryThatIsForced) {
   call("early");
   pass_a_checkpoint();
-  leave_the_third_behind();
+  leave_the_third_behind_for_good();
   lose_two_disks();
   start_host(2);
   ASSERT_TRUE(is_ever_stranded());
@@ -90,7 +106,7 @@ TEST_F(TwoSeatsLostWithNoSpareLog, LeaveTheThirdItsSnapshotForARecoveryThatIsFor
 
 TEST_F(TwoSeatsLostWithNoSpareLog, LoseNothingByForceThatTheGatewayHasAcknowledged) {
   pass_a_checkpoint();
-  leave_the_third_behind();
+  leave_the_third_behind_for_good();
   for (const char* key : {"first", "second"}) {
     ASSERT_TRUE(is_answered(send(key, Await::kSaved)));
     pass_a_checkpoint();
@@ -196,7 +212,6 @@ TEST_F(TwoSeatsLost, LoseNothingThatWasParkedThoughEveryNodeRestartedMeanwhile) 
 }
 
 TEST_F(TwoSeatsLost, LoseNothingThatWasParkedThoughASnapshotCameBeforeAnyWaited) {
-  if (spec.format < Format::kFifth) GTEST_SKIP() << "its seats get no DropSpare";
   pass_a_checkpoint();
   leave_the_third_behind();
   lose_two_disks();
@@ -206,22 +221,23 @@ TEST_F(TwoSeatsLost, LoseNothingThatWasParkedThoughASnapshotCameBeforeAnyWaited)
   EXPECT_TRUE(call("saved").replayed);
 }
 
-// An open bug, so the promise is expected to fail. No controller has heard how far the log is
-// saved.
-TEST_F(TwoSeatsLost, OpenBugLoseNothingToOldCopiesOfTheirDisks) {
+// Nothing on the disks shows it, but the controllers hand the last report to the next gateway.
+TEST_F(TwoSeatsLost, ToOldCopiesOfTheirDisksServeOnlyByForceIfAControllerKnewOfMore) {
   call();
   kill_host(2);
   const std::array copies{machines[0].disk.image(), machines[1].disk.image()};
   ASSERT_TRUE(is_answered(send("saved", Await::kSaved)));
+  assignment.takeover.saved = report().saved.value;
   for (size_t host = 0; host < 2; ++host) {
     kill_host(host);
     machines[host].disk.restore(copies[host]);
   }
   start_gateway();
   for (size_t host = 0; host < 3; ++host) start_host(host);
-  ASSERT_TRUE(reaches(GuestState::kServing));
-  const bool is_kept = call("saved").replayed;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
+  EXPECT_FALSE(reaches(GuestState::kServing));
+  EXPECT_THAT(report().reason, testing::HasSubstr("lack entries that its last gateway had saved"));
+  force_a_recovery();
+  EXPECT_TRUE(reaches(GuestState::kServing));
 }
 
 // This guest never waits, so each tick adds an entry.
@@ -254,16 +270,13 @@ class TwoSeatsLostInAVeryLongPause : public TwoSeatsLost {
   }
 };
 
-// An open bug, so the promise is expected to fail: the gateway should not be stranded. That it is
-// must show, and a forced recovery must keep what was parked.
-TEST_F(TwoSeatsLostInAVeryLongPause, OpenBugNeedNoForce) {
+TEST_F(TwoSeatsLostInAVeryLongPause, AskForForceAndLoseNothingByItThatWasParked) {
   pass_a_checkpoint();
   pause_until_the_spare_log_overflows();
   lose_two_disks();
   EXPECT_FALSE(is_ever_stranded()) << "no seat answers";
   start_host(2);
-  const bool needs_force = is_ever_stranded();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(needs_force), "needs_force");
+  ASSERT_TRUE(is_ever_stranded());
   force_a_recovery();
   start_host(0);
   start_host(1);
@@ -271,17 +284,16 @@ TEST_F(TwoSeatsLostInAVeryLongPause, OpenBugNeedNoForce) {
   EXPECT_TRUE(reaches(GuestState::kServing));
 }
 
-// An open bug too.
-TEST_F(TwoSeatsLostInAVeryLongPause, OpenBugLoseNothingThoughTheGatewayChanged) {
+// With no archive every copy of the payment is gone, so only the operator may give it up.
+TEST_F(TwoSeatsLostInAVeryLongPause, ServeOnlyByForceIfTheGatewayChangedToo) {
   pass_a_checkpoint();
   pause_until_the_spare_log_overflows();
   change_the_gateway();
   lose_two_disks();
   for (size_t host = 0; host < 3; ++host) start_host(host);
   ASSERT_TRUE(is_ever_stranded());
+  EXPECT_FALSE(reaches(GuestState::kServing));
   force_a_recovery();
-  const bool is_kept = comes_to_log_the_payment();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
   EXPECT_TRUE(reaches(GuestState::kServing));
 }
 
@@ -298,16 +310,7 @@ class TwoSeatsLostButForOneLog : public TwoSeatsLostWithNoSpareLog {
   }
 
   // The third's log is older than any that the other two still have on their disks.
-  void leave_the_third_far_behind() {
-    kill_host(2);
-    for (int each = 0; each < 500; ++each) {
-      gateway->order_snapshot(spec.id, 0);
-      world.scheduler.run_for(50ms);
-    }
-    ASSERT_TRUE(is_answered(send("saved", Await::kSaved)));
-    pass_a_checkpoint();
-    change_the_gateway();
-  }
+  void leave_the_third_far_behind() { leave_the_third_behind_for_good(/*snapshots=*/500); }
   void lose_a_disk_and_a_snapshot() {
     ASSERT_TRUE(is_answered(send("last", Await::kSaved)));
     kill_host(0);

@@ -26,6 +26,18 @@ class UsageTest : public Stage {
   }
 };
 
+TEST_F(UsageTest, ShowsTheRungOnWhichAReplyLeftAndNotWhenItsCopiesCame) {
+  EXPECT_EQ(call().held, 0ms);
+  for (const Duration stall : {55ms, 70ms}) {
+    world.scheduler.run_for(10s);
+    for (const size_t host : {0, 1}) machines[host].process->loop.pause_for(stall);
+    EXPECT_EQ(call().held, 64ms);
+  }
+  world.scheduler.run_for(2s);
+  EXPECT_THAT(usage().held_replies, FieldsAre(2, 128ms));
+  EXPECT_EQ(sum_of(&Usage::Second::held), 2u);
+}
+
 TEST_F(UsageTest, CountsEachKindOfAnswerOnce) {
   send("saved", Await::kSaved);
   for (int request = 0; request < 24; ++request) send();

@@ -1,6 +1,7 @@
 #include "gateway/front/front.h"
 
 #include "common/base/hash.h"
+#include "common/exchange/retry_rules.h"
 #include "platform/http/client.h"
 #include "platform/http/headers.h"
 #include "support/loop_test.h"
@@ -84,6 +85,39 @@ TEST_F(FrontTest, AGuestWithAHostNameHasTheWholePath) {
   }
 }
 
+TEST_F(FrontTest, TheGuestLearnsItsClientsAddressWhichNoClientCanSupply) {
+  for (const char* claim : {"", "tercet-client-ip: 192.0.2.44\r\n"}) {
+    call("/g/shop", claim);
+    EXPECT_EQ(http::find_header(submitted.value().headers, "tercet-client-ip"), "127.0.0.1");
+    EXPECT_THAT(submitted->headers, testing::Not(HasSubstr("192.0.2.44")));
+  }
+  EXPECT_TRUE(may_change_on_retry("tercet-client-ip"));
+}
+
+TEST_F(FrontTest, ALocationThatMeansTheGuestGetsThePrefixThatItsClientUsed) {
+  spec.name = "shop";
+  const auto location_for = [&](ByteView target, ByteView name, ByteView given) {
+    const Bytes headers = fmt::format("{}: {}\r\nKept: /a\r\n", name, given);
+    answer.reply.response = {301, headers};
+    const http::OwnedResponse response = call(target);
+    EXPECT_EQ(http::find_header(response.headers, "kept"), "/a");
+    return Bytes(http::find_header(response.headers, name).value_or(""));
+  };
+  for (const auto& [given, sent] : {std::pair{"/reports/?a", "/g/shop/reports/?a"},
+                                    {"/", "/g/shop/"},
+                                    {"http://shop/reports/", "/g/shop/reports/"},
+                                    {"http://shop?a", "/g/shop?a"},
+                                    {"http://shop/g/shop/a", "/g/shop/a"}}) {
+    EXPECT_EQ(location_for("/g/shop/reports", "Location", given), sent);
+    EXPECT_EQ(location_for("/g/shop/reports", "content-location", given), sent);
+  }
+  for (const char* kept : {"reports/", "?a", "/g/shop/a", "/g/other", "//bank.example/a",
+                           "https://bank.example/", "http://shop.example/a", "http://shop:81/"})
+    EXPECT_EQ(location_for("/g/shop/reports", "Location", kept), kept);
+  has_host = true;
+  EXPECT_EQ(location_for("/reports", "Location", "/reports/"), "/reports/");
+}
+
 TEST_F(FrontTest, TheHealthCheckSaysWhetherToSendClients) {
   EXPECT_EQ(call("/health").status, 200);
   healthy = false;
@@ -113,7 +147,9 @@ TEST_F(FrontTest, OnlyARequestWithAKeyCanBeAnsweredEarly) {
   call("/g/shop", prefer);
   EXPECT_EQ(submitted.value().await, Await::kReply);
   answer = {Verdict::kSaved};
-  EXPECT_EQ(call("/g/shop", prefer + "Idempotency-Key: k\r\n").status, 202);
+  const http::OwnedResponse saved = call("/g/shop", prefer + "Idempotency-Key: k\r\n");
+  EXPECT_EQ(saved.status, 202);
+  EXPECT_THAT(saved.body, HasSubstr("may yet be refused. Repeat it"));
   EXPECT_EQ(submitted.value().await, Await::kSaved);
 }
 
@@ -132,7 +168,8 @@ TEST_F(FrontTest, OnlyWhatWasNotSavedIsToldWhenToRetry) {
 
 TEST_F(FrontTest, TheGuestSeesNothingOfTheConnection) {
   call("/g/shop", "Connection: keep-alive, X-Hop\r\nX-Hop: 1\r\nTE: trailers\r\nX-End: 2\r\n");
-  EXPECT_EQ(submitted.value().headers, "Host: " + server->address() + "\r\nX-End: 2\r\n");
+  EXPECT_EQ(submitted.value().headers,
+            "Host: " + server->address() + "\r\nX-End: 2\r\nTercet-Client-IP: 127.0.0.1\r\n");
 }
 
 TEST_F(FrontTest, AGuestCannotSplitAResponseOrSpeakForTheGateway) {

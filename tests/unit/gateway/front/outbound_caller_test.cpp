@@ -7,6 +7,7 @@
 
 #include "common/base/codec.h"
 #include "common/base/compression.h"
+#include "common/exchange/unsent_call.h"
 #include "platform/http/headers.h"
 #include "platform/http/server.h"
 #include "support/loop_test.h"
@@ -305,6 +306,26 @@ TEST_F(OutboundCallerTest, TenantsShareNoConnection) {
   spec.tenant = "bob";
   place({"GET", url});
   EXPECT_EQ(issuer->counters().accepted, 2);
+}
+
+TEST_F(OutboundCallerTest, ACallIsSaidToBeUnsentOnlyIfNoSendingOfItCanHaveArrived) {
+  const auto is_unsent = [&](const std::string& target, Duration timeout = 30s) {
+    const http::OwnedResponse result = place({"POST", target}, 1, timeout);
+    EXPECT_EQ(result.status, 0);
+    return was_not_sent({result.status, result.headers});
+  };
+  const std::string without_tls = "https://" + issuer->address();
+  spec.allowed_calls.push_back(without_tls);
+  EXPECT_TRUE(is_unsent("http://127.0.0.1:1"));  // It is not allowed.
+  EXPECT_TRUE(is_unsent(without_tls, 1s));
+  EXPECT_THAT(heard, testing::IsEmpty());
+  EXPECT_FALSE(is_unsent(url + "/never", 1s));
+
+  issuer.reset();
+  EXPECT_TRUE(is_unsent(url));
+  may_have_been_sent = true;
+  EXPECT_FALSE(is_unsent(url));
+  EXPECT_FALSE(is_unsent("http://127.0.0.1:1"));
 }
 
 TEST_F(OutboundCallerTest, NothingGoesToAnOriginThatWasNotAllowed) {

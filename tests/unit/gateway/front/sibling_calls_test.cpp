@@ -14,12 +14,11 @@ class SiblingCallsTest : public testing::Test {
  protected:
   SiblingCallsTest() {
     calls.set_cluster(
-        {[this](const std::string&) {
-           return SiblingCalls::Callee{is_listed ? &callee : nullptr, Format::kFourth};
-         },
+        {[this](const std::string&) { return SiblingCalls::Callee{is_listed ? &callee : nullptr}; },
          [this](GuestId, const ClientInput& input, gateway::Await, gateway::Respond respond,
                 Arrival) {
            keys.emplace_back(input.key);
+           made_at = input.made_at;
            respond_to_last = std::move(respond);
          }});
   }
@@ -52,6 +51,7 @@ class SiblingCallsTest : public testing::Test {
   GuestSpec shop{.name = "shop", .tenant = "ann"};
   GuestSpec callee{.tenant = "ann"};
   std::vector<Bytes> keys;
+  std::optional<WallTime> made_at;
   gateway::Respond respond_to_last;
   Task read_on;
   std::optional<VirtualTime> inherited;
@@ -91,9 +91,11 @@ TEST_F(SiblingCallsTest, ATimeoutSaysThatNothingWasDoneOnlyIfThatIsKnown) {
   place(20ms);
   answer({.verdict = gateway::Verdict::kRateLimited, .reason = "too fast"});
   EXPECT_EQ(result.value().body, "the call was not carried out: too fast");
+  EXPECT_EQ(result.value().headers, "Tercet-Not-Sent: true\r\n");
   place(20ms);
   answer({.verdict = gateway::Verdict::kUnknown});
   EXPECT_EQ(result.value().body, "no response in time");
+  EXPECT_EQ(result.value().headers, "");
 }
 
 TEST_F(SiblingCallsTest, AReplyIsTakenNoSoonerThanItWouldLeaveForAClient) {
@@ -168,19 +170,17 @@ TEST_F(SiblingCallsTest, AnInheritedCallAwaitsItsCalleesRestore) {
   EXPECT_EQ(result.value().status, 200);
 }
 
-TEST_F(SiblingCallsTest, AnInheritedCallIsNotSentToANewerNamesake) {
+TEST_F(SiblingCallsTest, AnInheritedCallIsDatedSoThatANewerNamesakeRefusesIt) {
   inherited.emplace();
-  callee.born = WallTime(2s);
   place();
-  EXPECT_TRUE(keys.empty());
-  EXPECT_EQ(result.value().status, 0);
+  EXPECT_NE(made_at.value(), WallTime{});
 }
 
 TEST_F(SiblingCallsTest, AResultThatIsPassedOnFreesNoKey) {
   place();
   reply({429,
          "Cache-Control: no-cache, no-store\r\nRetry-After: 1\r\nTercet-Nothing-Done: true\r\n"});
-  EXPECT_EQ(result.value().headers, "Cache-Control: no-cache\r\nRetry-After: 1\r\n");
+  EXPECT_EQ(result.value().headers, "Cache-Control: no-cache, no-store\r\nRetry-After: 1\r\n");
 }
 
 TEST_F(SiblingCallsTest, TheCalleesDeclineOfARepeatStandsOnceNoEarlierSendingCanArrive) {

@@ -36,6 +36,8 @@ class RelayTest : public testing::Test {
 
     const std::string id;
     sim::Process process;
+    Duration busy_for{};
+    Intake intake{process.loop, {[this](RealTime) { return busy_for; }, [](GuestId) {}}};
     std::optional<Relay> relay;
     Epoch epoch{1};
     std::string owner = "b";  // Empty if there is no such guest.
@@ -63,8 +65,8 @@ class RelayTest : public testing::Test {
     const auto find = [this, &node](GuestId) -> std::optional<Relay::Owner> {
       if (node.owner.empty()) return std::nullopt;
       node.address = node.owner + ":1";
-      return Relay::Owner{node.epoch, node.owner == node.id, node.address,
-                          format,     node.version,          bandwidth_mib};
+      return Relay::Owner{node.epoch, node.owner == node.id, node.address, node.version,
+                          bandwidth_mib};
     };
     const auto submit = [&](GuestId guest, const ClientInput& input, Await await, Respond respond,
                             Arrival arrival) {
@@ -73,7 +75,7 @@ class RelayTest : public testing::Test {
                                 node.instant_of(arrival.time, world), now(), std::move(respond)});
     };
     node.relay.emplace(
-        node.process.loop, node.process.network, node.id, kAllowance,
+        node.process.loop, node.process.network, node.id, kAllowance, node.intake,
         Relay::Handler{
             find, submit, [&node](GuestId, size_t, Duration) { return node.admits; }, nullptr,
             [&node](const Withdrawal& withdrawal) { node.withdrawals.push_back(withdrawal); },
@@ -131,13 +133,27 @@ class RelayTest : public testing::Test {
   }
 
   sim::World world;
-  Format format = Format::kThird;
   uint64_t token = 11;
   Bytes key = "key";
   uint32_t bandwidth_mib = GuestSpec::kUsualBandwidthMib;
   Node a{world, "a"}, b{world, "b"}, c{world, "c"};
   std::deque<Heard> answers;
 };
+
+TEST_F(RelayTest, AnOwnerThatIsBehindRefusesAPassedOnFloodAndNotItsNeighbour) {
+  constexpr GuestId kLoud{77};
+  warm_up();
+  b.busy_for = 1s;
+  std::vector<const Heard*> loud, quiet;
+  for (int step = 0; step < 400; ++step, world.scheduler.run_for(5ms)) {
+    for (int each = 0; each < 10; ++each) loud.push_back(&send("pay", kLoud));
+    quiet.push_back(&send());
+  }
+  const auto is_refused = [](const Heard* heard) { return heard->verdict.has_value(); };
+  EXPECT_GT(std::ranges::count_if(loud, is_refused), 1000);
+  EXPECT_EQ(std::ranges::count_if(quiet, is_refused), 0);
+  EXPECT_GE(std::ranges::count(b.submitted, kShop, &Submitted::guest), 395);
+}
 
 TEST_F(RelayTest, AWithdrawalFollowsItsRequestToTheOwnerOnce) {
   send();

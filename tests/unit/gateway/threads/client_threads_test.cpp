@@ -25,6 +25,10 @@ class ClientThreadsTest : public test::LoopTest {
     route("shop", 1);
     routes.is_complete = true;
     routes.are_all_listed = true;
+    start(3);
+  }
+
+  void start(unsigned count) {
     const auto submit = [this](GuestId, const ClientInput& input, Await, Respond respond,
                                Arrival arrival) {
       submitted.push_back({Bytes(input.request.target), std::move(respond), arrival});
@@ -32,7 +36,7 @@ class ClientThreadsTest : public test::LoopTest {
     };
     threads = ClientThreads::start(
                   loop, routes,
-                  {.listen = test::kAnyPort, .threads = 3, .connections_to_fill_a_thread = 4},
+                  {.listen = test::kAnyPort, .threads = count, .connections_to_fill_a_thread = 4},
                   {submit, [](GuestId) {}, [] {},
                    [this](const Withdrawal& each) { withdrawals.push_back(each); }})
                   .value();
@@ -164,28 +168,36 @@ TEST_F(ClientThreadsTest, AQuietGuestIsReadWhileTheCoreIsBehind) {
   EXPECT_EQ(threads->counters().requests, 103u);
 }
 
-TEST_F(ClientThreadsTest, AQuietGuestDoesNotWaitForASlowCoreBehindAFlood) {
-  constexpr Duration kLongestWait = 300ms;
-  route("quiet", 2);
-  const RawPeer& loud = ask("/");
-  const RawPeer& quiet = connect(get("/g/quiet/"));
-  ASSERT_TRUE(eventually([&] { return submitted.size() == 2; }));
-  std::optional<RealTime> sent;
-  std::optional<Duration> waited;
-  on_submitted = [&] {
-    if (submitted.back().target == "/timed") waited = loop.now() - sent.value();
-    if (!sent) {
-      sent = loop.now();
-      quiet.stream->write(get("/g/quiet/timed"));
-    }
-    std::this_thread::sleep_for(5ms);
-  };
-  Bytes flood;
-  for (int each = 0; each < 100; ++each) flood += get("/g/shop/");
-  loud.stream->write(flood);
-  ASSERT_TRUE(eventually([&] { return waited.has_value(); }));
-  on_submitted = nullptr;
-  EXPECT_LT(waited.value(), kLongestWait);
+// The test's loop is the core, so the client is a thread of its own.
+TEST_F(ClientThreadsTest, RequestsAreRefusedOnceAStalledCoreHasLeftTooManyBytesUntaken) {
+  routes.set("shop", std::make_shared<RouteTable::Route>(RouteTable::Route{
+                         {.id = {1}, .name = "shop", .bandwidth_mib = 1024}, true}));
+  start(1);
+  size_t refused = 0;
+  std::thread([&] {
+    net::EventLoop own_loop;
+    const Bytes upload = "POST /g/shop/ HTTP/1.1\r\nHost: h\r\nContent-Length: 1000000\r\n\r\n" +
+                         Bytes(1'000'000, 'x');
+    std::deque<RawPeer> clients;
+    const RealTime end = own_loop.now() + 60s;
+    std::unique_ptr<Timer> timer;
+    timer = own_loop.make_timer([&] {
+      refused = std::ranges::count_if(clients, [](auto& each) { return each.has_heard(" 503 "); });
+      if (refused > 0 || own_loop.now() > end) return own_loop.stop();
+      if (clients.size() < 100 && threads->counters().requests == clients.size())
+        clients.emplace_back(own_loop, threads->address(), upload);
+      timer->set(own_loop.now() + 2ms);
+    });
+    timer->set(own_loop.now());
+    own_loop.run();
+  }).join();
+  EXPECT_GT(refused, 0u);
+  EXPECT_GT(threads->counters().requests, 64u);
+  EXPECT_TRUE(eventually([&] {
+    if (!submitted.empty() && submitted.back().target == "/later") return true;
+    if (peers.empty() || peers.back().has_heard(" 503 ")) connect(get("/g/shop/later"));
+    return false;
+  }));
 }
 
 TEST_F(ClientThreadsTest, ASlowCoreTakesAllOfAFloodInOrder) {

@@ -30,17 +30,6 @@ class RequestBatcherTest : public testing::Test {
     for (const auto& item : parcel.items) in_time.push_back(item.arrival.time < tick);
     return in_time;
   }
-  // How many of 1,000 are read on the last of these ticks.
-  size_t flood(int ticks, Duration busy_for) {
-    core_busy_for = busy_for;
-    size_t taken = 0;
-    while (ticks-- > 0) {
-      for (taken = 0; taken < 1000 && !is_resting; ++taken) add({1, process.loop.now()});
-      run_until(round_up(process.loop.now(), length) + length / 4);
-      take_whether_in_time();
-    }
-    return taken;
-  }
 
   sim::World world;
   sim::Process process{world, "g"};
@@ -51,14 +40,8 @@ class RequestBatcherTest : public testing::Test {
   CoreChannel channel;
   std::vector<RealTime> wakes;
   RealTime unready_at;
-  Duration core_busy_for{};
-  bool is_resting = false;
-  RequestBatcher batcher{
-      process.loop,
-      routes,
-      channel,
-      {[this] { wakes.push_back(process.loop.now()); }, [this](RealTime) { return core_busy_for; },
-       [this](bool rests) { is_resting = rests; }}};
+  RequestBatcher batcher{process.loop, routes, channel,
+                         [this] { wakes.push_back(process.loop.now()); }};
 };
 
 TEST_F(RequestBatcherTest, TheCoreWaitsForATicksRequestsAndIsWokenOnceForThemAll) {
@@ -109,54 +92,6 @@ TEST_F(RequestBatcherTest, ARequestForAnotherGatewayDoesNotWaitForTheTick) {
   add({1, process.loop.now()}, GuestId{2});
   world.scheduler.run_for(100us);
   EXPECT_EQ(wakes.size(), 1u);
-}
-
-TEST_F(RequestBatcherTest, NothingIsReadWhileTheCoreStallsAndAllAsSoonAsItIsBack) {
-  EXPECT_EQ(flood(100, 50ms), 0u);
-  EXPECT_EQ(flood(2, 0ms), 1000u);
-}
-
-TEST_F(RequestBatcherTest, AFewRequestsOfQuietGuestsAreReadWhileTheCoreIsBehind) {
-  flood(100, 50ms);
-  EXPECT_FALSE(batcher.excepts(net::party_of(kLocal)));
-  uint64_t guest = 2;
-  for (; guest < 1000 && batcher.excepts(net::party_of(GuestId{guest})); ++guest) {
-    add({guest, process.loop.now()}, GuestId{guest});
-  }
-  EXPECT_GT(guest, 10u);
-  EXPECT_LT(guest, 100u);
-}
-
-TEST_F(RequestBatcherTest, NewConnectionsAreReadDuringARestOnlyUntilAFloodComesByThem) {
-  flood(10, 50ms);
-  EXPECT_TRUE(batcher.excepts(net::Party::kUnidentified));
-  for (int each = 0; each < 128; ++each) add({2, process.loop.now()});
-  flood(2, 50ms);
-  EXPECT_FALSE(batcher.excepts(net::Party::kUnidentified));
-  EXPECT_TRUE(batcher.excepts(net::party_of(GuestId{2})));
-}
-
-TEST_F(RequestBatcherTest, WhileTheCoreKeepsFallingBehindLessIsReadForEachTick) {
-  for (int each = 0; each < 10; ++each) {
-    flood(2, 50ms);
-    flood(2, 0ms);
-  }
-  EXPECT_LT(flood(1, 0ms), 200u);
-  EXPECT_EQ(flood(100, 0ms), 1000u);
-}
-
-TEST_F(RequestBatcherTest, NothingIsReadWhileTooManyBytesWaitForTheCore) {
-  const Bytes body(kMaxBody, 'x');
-  for (int each = 0; each < 65; ++each) {
-    batcher.add({.guest = kLocal, .arrival = {1, process.loop.now()}}, {.request = {.body = body}},
-                {});
-  }
-  world.scheduler.run_for(3 * length);
-  EXPECT_TRUE(is_resting);
-  EXPECT_FALSE(batcher.excepts(net::party_of(GuestId{2})));
-  take_whether_in_time();
-  world.scheduler.run_for(length * 3 / 2);
-  EXPECT_FALSE(is_resting);
 }
 
 TEST_F(RequestBatcherTest, TheCoreDoesNotWaitForAThreadThatHasGoneIdle) {

@@ -1,1 +1,1 @@
-tercet_unit_test(compiler wasm_kit)
+tercet_unit_test(compiler THREADS wasm_kit)

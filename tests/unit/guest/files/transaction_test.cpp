@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <set>
 
 #include "guest/files/store_reserve.h"
 
@@ -87,16 +88,25 @@ class KeyValues : public testing::Test {
       keys.push_back(key);
     }
   }
-  std::optional<size_t> counted_free_pages() { return StorePages(*files_, true).free_pages(); }
+  std::optional<size_t> counted_free_pages() {
+    return StorePages(*files_, Format::kSixth).free_pages();
+  }
   size_t length_of_free_list() {
     size_t length = 0;
-    for (auto page = load_at<PageId>(files_->nodes().block(file(), 0), 12); page != 0; ++length) {
-      page = load_at<PageId>(files_->nodes().block(file(), page), 0);
+    for (const size_t head : {size_t{12}, kBlockSize - sizeof(PageId)}) {
+      for (auto page = load_at<PageId>(files_->nodes().block(file(), 0), head); page != 0; ++length)
+        page = load_at<PageId>(files_->nodes().block(file(), page), 0);
     }
     return length;
   }
+  Bytes whole_file() {
+    Bytes bytes;
+    for (size_t page = 0; page < file_size() / kBlockSize; ++page)
+      bytes += files_->nodes().block(file(), page);
+    return bytes;
+  }
 
-  Format format_ = Format::kFourth;
+  Format format_ = Format::kSixth;
   std::mt19937 random_{static_cast<uint32_t>(testing::UnitTest::GetInstance()->random_seed())};
   std::unique_ptr<memory::PagedMemory> memory_ =
       memory::PagedMemory::reserve(Volume::memory_for(kLargestQuotaMib), 0, memory::PageHasher(""))
@@ -155,6 +165,63 @@ TEST_F(KeyValues, AreThoseOfAMapAsItGrowsAndShrinksToNothing) {
     ASSERT_TRUE(contents() == model);
     ASSERT_EQ(counted_free_pages(), length_of_free_list());
   }
+}
+
+TEST_F(KeyValues, ThatAreDeletedOrReplacedCannotBeReadInTheFile) {
+  // Each key and value is made of a label, so any piece of one gives its number away.
+  const auto label = [](size_t number, size_t size) {
+    Bytes text;
+    while (text.size() < size) text += fmt::format("<<{:06}>>", number);
+    return text;
+  };
+  std::map<size_t, size_t> live;  // From the label of a key to that of its value.
+  size_t next_value = 1000;
+  for (const size_t deletions_in_ten : {1, 5, 9, 2, 10}) {
+    for (int round = 0; round < 60; ++round) {
+      Bytes writes;
+      for (size_t count = below(60); count > 0; --count) {
+        const size_t key = below(1000), sizes[] = {10, 200, 1400, 1600, 9000};
+        const bool deletes = below(10) < deletions_in_ten;
+        const Bytes name = label(key, 1).append(key % 400, '.');
+        writes +=
+            deletes ? erase(name) : put(name, label(live[key] = ++next_value, sizes[below(5)]));
+        if (deletes) live.erase(key);
+      }
+      ASSERT_TRUE(commit(writes));
+      std::set<size_t> wanted, readable;
+      for (const auto& [key, value] : live) wanted.insert({key, value});
+      const Bytes bytes = whole_file();
+      for (size_t at = 0; (at = bytes.find("<<0", at)) != Bytes::npos; ++at) {
+        if (at + 10 <= bytes.size() && bytes.compare(at + 8, 2, ">>") == 0)
+          readable.insert(std::stoul(bytes.substr(at + 2, 6)));
+      }
+      ASSERT_EQ(readable, wanted);
+    }
+  }
+}
+
+TEST_F(KeyValues, ThatAreTooManyToEraseAtOnceAreErasedByLaterCommits) {
+  Bytes purge;
+  for (char key = 'a'; key < 'a' + 17; ++key) {
+    ASSERT_TRUE(commit(put({&key, 1}, Bytes(kMebibyte, 'x'))));
+    purge += erase({&key, 1});
+  }
+  ASSERT_TRUE(commit(purge));
+  EXPECT_TRUE(whole_file().find("xxxx") != Bytes::npos);
+  for (int later = 0; later < 40; ++later) ASSERT_TRUE(commit(put("count", "1")));
+  EXPECT_FALSE(whole_file().find("xxxx") != Bytes::npos);
+  EXPECT_EQ(counted_free_pages(), length_of_free_list());
+}
+
+TEST_F(KeyValues, ThatFormat5FreedAreErasedByLaterCommits) {
+  format_ = Format::kFifth;
+  ASSERT_TRUE(commit(put("a", Bytes(60'000, 'x'))));
+  ASSERT_TRUE(commit(erase("a")));
+  EXPECT_TRUE(whole_file().find("xxxx") != Bytes::npos);
+  format_ = Format::kSixth;
+  for (int later = 0; later < 2; ++later) ASSERT_TRUE(commit(put("count", "1")));
+  EXPECT_FALSE(whole_file().find("xxxx") != Bytes::npos);
+  EXPECT_EQ(counted_free_pages(), length_of_free_list());
 }
 
 TEST_F(KeyValues, ThatArePurgedOrShortenedMakeRoomForOthersElsewhere) {

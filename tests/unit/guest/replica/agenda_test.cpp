@@ -43,7 +43,10 @@ TEST(Timers, OneThatCrashesComesEverMoreSeldomAndKeepsNoOtherWaiting) {
   shop.ask({"/set", "sound 1000"});
   shop.run_for(20s);
   EXPECT_THAT(shop.new_calls(), SizeIs(1));
-  EXPECT_THAT(shop.outputs_of(OutputKind::kLog), SizeIs(5));
+  const auto is_crash = [](const Output& line) {
+    return line.payload.view().starts_with("[tercet: the guest trapped");
+  };
+  EXPECT_EQ(std::ranges::count_if(shop.outputs_of(OutputKind::kLog), is_crash), 5);
   shop.set_terms({.keeps_running = true});
   EXPECT_EQ(shop.upgrade(with_secret("mended", "yes")), "");
   shop.run_for(20s);
@@ -77,6 +80,31 @@ TEST(Outbox, RetriesUnderOneKeyForThreeDaysAndKeepsWhatItGivesUp) {
   EXPECT_EQ(shop.ask({"/failed"}).body, "");
 }
 
+TEST(Outbox, TakesANewKeyOnlyAfterAFailureThatWasReplayedAndKeepsItsId) {
+  for (const Format format : {Format::kFifth, Format::kSixth}) {
+    GuestSpec spec = Notifier::spec();
+    spec.format = format;
+    Notifier shop(spec);
+    shop.ask({"/send", "http://merchant/"});
+    std::vector<Bytes> attempts;
+    for (const bool is_replayed : {false, true, false, true, false}) {
+      std::vector<Output> calls;
+      while ((calls = shop.new_calls()).empty()) shop.run_for(1s);
+      attempts.emplace_back(Notifier::request_of(calls.at(0)).headers);
+      shop.deliver(
+          CallResult{calls[0].id, {500, is_replayed ? "idempotent-replayed: true\r\n" : ""}});
+      shop.restore();
+    }
+    EXPECT_EQ(attempts[0], attempts[1]);
+    EXPECT_EQ(attempts[2], attempts[3]);
+    EXPECT_THAT(std::set(attempts.begin(), attempts.end()),
+                SizeIs(format == Format::kFifth ? 1 : 3));
+    const Bytes id = attempts[0].substr(ByteView("Idempotency-Key: ").size(), 36);
+    for (const Bytes& headers : attempts)
+      EXPECT_EQ(headers.ends_with("Webhook-Id: " + id + "\r\n"), format == Format::kSixth);
+  }
+}
+
 TEST(Outbox, AnOriginThatHangsLeavesRoomForOthers) {
   GuestSpec spec = Notifier::spec();
   spec.calls.value.open_calls = 80;
@@ -108,6 +136,20 @@ TEST(Outbox, DrainsAStoreThatItHasFilled) {
 
 // The guest would crash on a result that is not its own.
 TEST(Outbox, AnAttemptThatWasOpenAtABackupIsMadeAgainUnderItsKey) {
+  GuestSpec spec = Notifier::spec();
+  spec.format = usual_spec().format;  // A restore raises older settings, and so adds Webhook-Id.
+  Notifier shop(spec);
+  shop.ask({"/send", "http://merchant/"});
+  shop.run_for(10ms);
+  const Output first = shop.new_calls().at(0);
+  Notifier copy(spec, shop.back_up());
+  copy.run_for(5s);
+  const Output second = copy.new_calls().at(0);
+  EXPECT_EQ(Notifier::request_of(second).headers, Notifier::request_of(first).headers);
+  EXPECT_THAT(copy.log(), Not(HasSubstr("trapped")));
+}
+
+TEST(Outbox, AnAttemptKeepsItsKeyThoughARestoreRaisesItsGuestsSettings) {
   Notifier shop;
   shop.ask({"/send", "http://merchant/"});
   shop.run_for(10ms);
@@ -115,8 +157,9 @@ TEST(Outbox, AnAttemptThatWasOpenAtABackupIsMadeAgainUnderItsKey) {
   Notifier copy(Notifier::spec(), shop.back_up());
   copy.run_for(5s);
   const Output second = copy.new_calls().at(0);
-  EXPECT_EQ(Notifier::request_of(second).headers, Notifier::request_of(first).headers);
-  EXPECT_THAT(copy.log(), Not(HasSubstr("trapped")));
+  const Bytes headers(Notifier::request_of(first).headers);
+  EXPECT_THAT(headers, HasSubstr("Idempotency-Key: "));
+  EXPECT_THAT(Bytes(Notifier::request_of(second).headers), ::testing::StartsWith(headers));
 }
 
 TEST(Secrets, ChangeUnderARunningProgram) {

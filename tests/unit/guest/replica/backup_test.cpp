@@ -98,7 +98,7 @@ TEST_F(Backups, GiveANewRandomStreamAndAClockThatHasGoneOn) {
   EXPECT_NE(copy.ask({"/random"}).number(), original_.ask({"/random"}).number());
 }
 
-TEST_F(Backups, GiveAWaitingRequestItsOriginalsBytesOnlyInTheThirdFormat) {
+TEST_F(Backups, GiveAWaitingRequestOtherRandomBytesThanItsOriginal) {
   GuestSpec spec = later_spec();
   spec.mips = 1;
   const Sent slow{"/ponder/12000000", "", "key"};
@@ -106,14 +106,12 @@ TEST_F(Backups, GiveAWaitingRequestItsOriginalsBytesOnlyInTheThirdFormat) {
   Driver copy("puppet", spec, state());
   original_.run_for(1s);
   copy.run_for(30s);
-  EXPECT_EQ(copy.ask(slow).body == original_.ask(slow).body, spec.format == Format::kThird);
+  EXPECT_NE(copy.ask(slow).body, original_.ask(slow).body);
 }
 
 class ForkedBackups : public Backups {
  protected:
   ForkedBackups() {
-    spec_.format = std::max(spec_.format, Format::kFourth);
-    original_.replica().raise_format(spec_.format);
     spec_.allowed_calls = {"http://bank"};
     spec_.archive.value.restored_as = RestoredAs::kFork;
   }
@@ -154,14 +152,9 @@ TEST_F(ForkedBackups, RefuseOnlyUnknownKeysThatTheOriginalMayHaveTaken) {
   Driver copy("puppet", spec_, state());
   EXPECT_TRUE(ask(copy, "known", true).replayed);
   EXPECT_EQ(ask(copy, "unknown", true).status, 423);
-  if (format_rules::doubts_keys_of_fast_clocks(spec_.format)) {
-    EXPECT_EQ(ask(copy, uuid_at(VirtualTime(kLater + 5min)), true).status, 423);
-  }
+  EXPECT_EQ(ask(copy, uuid_at(VirtualTime(kLater + 5min)), true).status, 423);
   EXPECT_EQ(ask(copy, uuid_at(VirtualTime(kLater + 5min + 1ms)), true).number(), 2);
   EXPECT_EQ(ask(copy, "unknown", false).number(), 3);
-  if (!format_rules::doubts_keys_of_fast_clocks(spec_.format)) {
-    EXPECT_EQ(ask(copy, uuid_at(VirtualTime(kLater + 1ms)), true).number(), 4);
-  }
 }
 
 TEST_F(Backups, KeepTheTimeThatIsLeftOfASleep) {
@@ -175,7 +168,6 @@ TEST_F(Backups, KeepTheTimeThatIsLeftOfASleep) {
 
 TEST(BackupsOfUuids, KeepARunOfKeysThatHasNoOrdinaryOne) {
   GuestSpec spec = usual_spec();
-  spec.format = Format::kFourth;
   spec.key_limit = 16;
   Driver original("puppet", spec);
   const auto order = [](int number) {
@@ -183,7 +175,7 @@ TEST(BackupsOfUuids, KeepARunOfKeysThatHasNoOrdinaryOne) {
   };
   for (int number = 0; number < 200; ++number) original.ask(order(number));
   const Bytes state = original.replica().export_state().value();
-  constexpr char kRunOfUuids = 9;
+  constexpr char kRunOfUuids = 16;
   ASSERT_THAT(parts_of(state), testing::Contains(testing::StartsWith(std::string{kRunOfUuids})));
 
   spec.seed = "another";
@@ -410,7 +402,6 @@ TEST_F(Backups, CannotForgeACoreThatBreaksTheEngine) {
         core.requests.requests = {{.number = 1}, {.number = 1}};
       },
       [](ExportedCore& core) { core.streams.open_calls = {{.number = 1}}; },
-      [](ExportedCore& core) { core.streams.waiting.emplace_back(); },
       [](ExportedCore& core) { core.process.clear(); },
       [](ExportedCore& core) { core.forgotten.listed = {{.stamp = INT64_MAX}}; },
       [](ExportedCore& core) {
@@ -476,12 +467,9 @@ TEST_F(SmallBackups, CannotForgeMoreWaitingRequestsThanTheGuestCountsFor) {
        {std::pair(size_t{0}, kMaxBatchInputs), std::pair(kMaxBody / 2, size_t{1})}) {
     Bytes batch;
     for (size_t at = 0; at < count; ++at) encode_to(batch, Sent{"/", Bytes(size, 'x')}.input());
-    const size_t waiting = 120 * count;
-    EXPECT_THAT(refusal_with([&](ExportedCore& core) {
-                  core.batches.assign(120, SharedBytes(batch));
-                  if (usual_spec().format == Format::kThird) core.streams.waiting.resize(waiting);
-                }),
-                HasSubstr("too much for so small a guest"));
+    EXPECT_THAT(
+        refusal_with([&](ExportedCore& core) { core.batches.assign(120, SharedBytes(batch)); }),
+        HasSubstr("too much for so small a guest"));
   }
 }
 
@@ -491,7 +479,6 @@ TEST_F(Backups, CannotForgeMoreWaitingBodiesThanAHostHasRoomToCopy) {
   EXPECT_THAT(refusal_with([&](std::vector<Bytes>& parts) {
                 auto core = decode<ExportedCore>(parts.back().substr(1)).value();
                 core.batches.assign(count, batch);
-                if (usual_spec().format == Format::kThird) core.streams.waiting.resize(count);
                 parts.back() = parts.back().front() + encode(core);
               }),
               HasSubstr("too much for so small a guest"));

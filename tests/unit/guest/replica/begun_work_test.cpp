@@ -1,4 +1,5 @@
-// Neither an upgrade nor a voluntary restart cuts off work, and no endless job holds them up.
+// In format 5, neither an upgrade nor a voluntary restart cuts off work, and no endless job holds
+// them up.
 #include "guest/work/open_calls.h"
 #include "unit/guest/replica/driver.h"
 

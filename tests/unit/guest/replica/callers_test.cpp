@@ -17,20 +17,14 @@ namespace {
 
 class KeysOfCallers : public testing::Test {
  protected:
-  KeysOfCallers() { start(Format::kFourth); }
+  KeysOfCallers() { start(); }
 
-  void start(Format format) {
-    spec.format = format;
-    driver = Driver("puppet", spec);
-  }
+  void start() { driver = Driver("puppet", spec); }
   void start_with_room(uint32_t replies, uint32_t history, Duration lifetime = 24h) {
     spec.key_limit = replies, spec.key_history = history, spec.key_lifetime = lifetime;
-    start(Format::kFourth);
+    start();
   }
-  void restore_from_backup() {
-    spec.format = Format::kFourth;
-    driver = Driver("puppet", spec, driver.back_up());
-  }
+  void restore_from_backup() { driver = Driver("puppet", spec, driver.back_up()); }
 
   // As Front makes it. `checked` is a callers' token that it has taken out.
   Sent identified(Sent sent, const std::string& checked = "") {
@@ -132,7 +126,8 @@ TEST_F(KeysOfCallers, OfASignatureOnlyTheSignerIsCompared) {
        {"Authorization: AWS4-HMAC-SHA256 Credential={}/2027010{}/eu/pay, Signature=x\r\n",
         "Signature-Input: one=(\"@path\");keyid=\"{}\";created={}\r\n",
         "Signature: keyId=\"{}\",signature=\"{}\"\r\n"}) {
-    const std::string key = form.substr(0, 12);
+    // Under a key that can be guessed, the whole signature is.
+    const std::string key = fmt::format("6f1c2a9e-3b7d-4e58-9a41-{:012}", form.size());
     pay(key, fmt::format(fmt::runtime(form), "ann", 1));
     EXPECT_TRUE(pay(key, fmt::format(fmt::runtime(form), "ann", 2)).replayed) << form;
     EXPECT_EQ(pay(key, fmt::format(fmt::runtime(form), "bob", 1)).status, 422) << form;
@@ -140,7 +135,7 @@ TEST_F(KeysOfCallers, OfASignatureOnlyTheSignerIsCompared) {
 }
 
 TEST_F(KeysOfCallers, AKeyThatCanBeGuessedNeedsItsFirstSignature) {
-  start(Format::kFifth);
+  start();
   uint32_t number = 0;
   for (const std::string form :
        {"Authorization: AWS4-HMAC-SHA256 Credential=ann/20270101/eu/pay, Signature={}\r\n",
@@ -171,7 +166,7 @@ TEST_F(KeysOfCallers, AWebhookMayBeSignedAfreshIfItsKeyOrItsIdIsRandom) {
     EXPECT_EQ(pay(key, sign(id, 1)).status, 200);
     return pay(key, sign(id, 2)).replayed;
   };
-  start(Format::kFifth);
+  start();
   EXPECT_TRUE(is_replayed("order-1", uuid));
   EXPECT_EQ(pay("order-1", sign("0" + uuid.substr(1), 1)).status, 422);
   EXPECT_EQ(pay("order-1").status, 422);
@@ -180,22 +175,18 @@ TEST_F(KeysOfCallers, AWebhookMayBeSignedAfreshIfItsKeyOrItsIdIsRandom) {
   EXPECT_EQ(pay("order-2", sign(uuid, 1)).status, 422);
   EXPECT_FALSE(is_replayed("order-3-" + uuid, "3"));
   spec.key_headers.value = {.ignored = {"Webhook-Id"}};
-  start(Format::kFifth);
+  start();
   EXPECT_FALSE(is_replayed("order-4", uuid));
 }
 
-TEST_F(KeysOfCallers, ASignatureIsNotComparedIfItIsIgnoredOrWasNotRecorded) {
-  pay("old", "X-Signature: 1\r\n");
-  driver.replica().raise_format(Format::kFifth);
-  EXPECT_TRUE(pay("old", "X-Signature: 1\r\n").replayed);
+TEST_F(KeysOfCallers, ASignatureIsNotComparedIfItIsIgnored) {
   spec.key_headers.value = {.ignored = {"X-Signature"}};
-  start(Format::kFifth);
+  start();
   pay("new", "X-Signature: 1\r\n");
   EXPECT_TRUE(pay("new", "X-Signature: 2\r\n").replayed);
 }
 
-TEST_F(KeysOfCallers, InFormat5OnlyTercetsOwnHeaderFreesAKey) {
-  start(Format::kFifth);
+TEST_F(KeysOfCallers, OnlyTercetsOwnHeaderFreesAKey) {
   int keys = 0;
   const auto frees = [&](int status, const std::string& headers) {
     const Sent sent =
@@ -222,25 +213,9 @@ TEST_F(KeysOfCallers, AnUpgradeChangesWhichHeadersAreCompared) {
       << "a gateway that names no caller";
 }
 
-TEST_F(KeysOfCallers, KeysOfTheThirdFormatAreComparedByItsRule) {
-  for (const bool by_backup : {false, true}) {
-    start(Format::kThird);
-    driver.ask({.target = "/count", .key = "plain", .headers = "X-Api-Key: ann\r\nShop: 1\r\n"});
-    driver.ask({.target = "/count", .key = "unchecked", .headers = bearer("first")});
-    driver.ask({.target = "/count", .key = CheckedKey::join("checked", "first")});
-    by_backup ? restore_from_backup() : driver.replica().raise_format(Format::kFourth);
-    driver.restore();
-    EXPECT_TRUE(pay("plain", "X-Api-Key: ann\r\nShop: 1\r\n").replayed);
-    EXPECT_EQ(pay("plain", "X-Api-Key: bob\r\nShop: 1\r\n").status, 422);
-    EXPECT_TRUE(pay("unchecked", "", "second").replayed);
-    EXPECT_TRUE(pay("checked", bearer("first")).replayed);
-    EXPECT_EQ(pay("checked", bearer("theirs")).status, 422);
-  }
-}
-
 TEST_F(KeysOfCallers, EachScopeHasItsOwn) {
   spec.key_headers.value = {.scope = {"X-Merchant"}};
-  start(Format::kFourth);
+  start();
   EXPECT_EQ(pay("order", "X-Merchant: acme\r\n" + bearer("old")).body, "1");
   EXPECT_EQ(pay("order").body, "2");
   EXPECT_EQ(pay("order", "X-Merchant: bolt\r\n").body, "3");
@@ -260,29 +235,6 @@ TEST_F(KeysOfCallers, AScopeThatAnUpgradeAddsCarriesOutNoEarlierRequestAgain) {
   EXPECT_TRUE(pay("answered", acme).replayed);
   EXPECT_EQ(pay("later", acme).status, 200);
   EXPECT_EQ(pay("later", "X-Merchant: bolt\r\n").status, 200);
-}
-
-TEST_F(KeysOfCallers, OnlyAReplyThatSaysThatNothingWasDoneFreesItsKey) {
-  const std::string no_store = "cache-control: private, No-Store\r\n", later = "Retry-After: 1\r\n";
-  int keys = 0;
-  const auto frees = [&](int status, const std::string& headers) {
-    const Sent sent =
-        identified({fmt::format("/headers/{}", status), headers, std::to_string(++keys)});
-    EXPECT_EQ(driver.ask(sent).status, status);
-    return !driver.ask(sent).replayed;
-  };
-  for (const int status : {401, 408, 425, 429}) {
-    EXPECT_TRUE(frees(status, no_store)) << status;
-    EXPECT_FALSE(frees(status, later)) << status;
-  }
-  for (const int status : {402, 409, 503}) {
-    EXPECT_TRUE(frees(status, later + no_store)) << status;
-    EXPECT_FALSE(frees(status, no_store) || frees(status, later)) << status;
-  }
-  for (const int status : {200, 202, 500, 502, 504})
-    EXPECT_FALSE(frees(status, no_store + later)) << status;
-  start(Format::kThird);
-  EXPECT_FALSE(frees(503, no_store + later));
 }
 
 TEST_F(KeysOfCallers, AFullGuestRefusesOrdinaryKeysUntilSomeExpire) {
@@ -354,45 +306,6 @@ TEST_F(KeysOfCallers, NoMixOfKeysHasOneCarriedOutTwiceWithinItsLifetime) {
   }
 }
 
-TEST_F(KeysOfCallers, AHistoryOfTheThirdFormatIsCountedAlikeByAReplicaFromASnapshot) {
-  std::vector<Digest> hashes;
-  for (const bool restores : {false, true}) {
-    spec.key_limit = 2, spec.key_history = 300, spec.key_lifetime = 10min;
-    start(Format::kThird);
-    std::mt19937 random(1);
-    for (uint32_t turn = 0; turn < 1200; ++turn) {
-      if (turn == 400) driver.replica().raise_format(Format::kFourth);
-      if (restores && turn % 50 == 1) driver.restore();
-      pay(random() % 3 > 0 ? std::to_string(turn) : uuid_at(driver.now(), turn));
-      driver.run_for(1s);
-    }
-    hashes.push_back(driver.snapshot());
-  }
-  EXPECT_EQ(hashes[0], hashes[1]);
-}
-
-TEST_F(KeysOfCallers, OrdinaryKeysThatTheThirdFormatMixedWithUuidsLastTheirLifetime) {
-  for (const bool by_backup : {false, true}) {
-    spec.key_limit = 2, spec.key_history = 400, spec.key_lifetime = 1h;
-    start(Format::kThird);
-    for (uint32_t key = 0; key < 200; ++key) {
-      pay(std::to_string(key));
-      pay(uuid_at(driver.now(), key));
-    }
-    by_backup ? restore_from_backup() : driver.replica().raise_format(Format::kFourth);
-    for (uint32_t key = 200; key < 2000; ++key) {
-      if (key == 700) driver.restore();
-      if (key == 1200) restore_from_backup();
-      driver.run_for(500ms);
-      pay(uuid_at(driver.now(), key));
-    }
-    for (int key = 2000; key < 2400; ++key) ASSERT_EQ(pay(std::to_string(key)).status, 200) << key;
-    for (int key = 0; key < 200; ++key) ASSERT_EQ(pay(std::to_string(key)).status, 410) << key;
-    driver.run_for(1h);
-    EXPECT_EQ(pay("0").status, 200);
-  }
-}
-
 TEST_F(KeysOfCallers, TokensAgeAlikeInAReplicaFromASnapshot) {
   std::vector<Digest> hashes;
   for (const bool restores : {false, true}) {
@@ -421,14 +334,15 @@ TEST_F(KeysOfCallers, AGuestThatIsRestoredFullSaysSoAtItsFirstRefusal) {
 
 TEST_F(KeysOfCallers, ASignerIsAScope) {
   spec.key_headers.value = {.scope = {"Authorization"}};
-  start(Format::kFourth);
+  start();
   const auto signed_by = [](const char* who, int day) {
     return fmt::format("Authorization: AWS4-HMAC-SHA256 Credential={0}/{1}, Signature={1}\r\n", who,
                        day);
   };
-  EXPECT_EQ(pay("order", signed_by("ann", 1)).body, "1");
-  EXPECT_EQ(pay("order", signed_by("bob", 1)).body, "2");
-  EXPECT_EQ(pay("order", signed_by("ann", 2)).body, "1");
+  const std::string order = "6f1c2a9e-3b7d-4e58-9a41-0c5d8e2f7b13";
+  EXPECT_EQ(pay(order, signed_by("ann", 1)).body, "1");
+  EXPECT_EQ(pay(order, signed_by("bob", 1)).body, "2");
+  EXPECT_EQ(pay(order, signed_by("ann", 2)).body, "1");
 }
 
 TEST(CallerOfAnInput, IsEncodedBeforeItsKey) {

@@ -2,7 +2,7 @@
 #include <random>
 
 #include "common/base/codec.h"
-#include "common/spec/data_quota.h"
+#include "common/spec/key_room.h"
 #include "guest/cold/memory_file.h"
 #include "guest/keys/key_history.h"
 #include "guest/keys/memories.h"
@@ -13,7 +13,7 @@ namespace {
 
 GuestSpec ledger_spec(uint32_t data_mib = 8192) {
   GuestSpec spec = usual_spec({"SIZE=1200", "IDS=random"});
-  spec.format = Format::kFourth;
+  spec.format = test::tested_format();
   spec.data_mib = data_mib;
   return spec;
 }
@@ -85,8 +85,7 @@ struct ColdHistory {
   }
   void reopen(const KeyHistory::State& state) {
     TERCET_CHECK(memories.make_room_for_keys(spec).has_value());
-    keys.emplace(spec, *memories.key_history, *memories.files, state);
-    keys->set_format(spec.format);
+    keys.emplace(spec, Format::kFifth, *memories.key_history, *memories.files, state);
   }
   // One a millisecond.
   void add(uint64_t count) {
@@ -97,7 +96,7 @@ struct ColdHistory {
     return keys->find(numbered_key(number), at) == KeyHistory::Finding::kKnown;
   }
 
-  GuestSpec spec = ledger_spec(1);
+  GuestSpec spec{.format = Format::kFifth};
   Memories memories = Memories::reserve(spec).value();
   std::optional<KeyHistory> keys;
   StampSpans forgotten;
@@ -116,10 +115,13 @@ TEST(ColdKeys, EveryKeyIsKnownForItsLifetimeThoughFewStayInMemory) {
       if (each == &restless) each->reopen(each->keys->state());
     }
   }
-  EXPECT_EQ(encode(Format::kFourth, steady.keys->state()),
-            encode(Format::kFourth, restless.keys->state()));
+  EXPECT_EQ(encode(kOldestFormat, steady.keys->state()),
+            encode(kOldestFormat, restless.keys->state()));
   EXPECT_EQ(steady.memories.files->cold().commit()->root.hash,
             restless.memories.files->cold().commit()->root.hash);
+  // As 0.3.0 computed them, which may run beside this release in format 5.
+  EXPECT_EQ(steady.memories.files->cold().commit()->root.hash.low, 0x8e2cd7db40adb8c);
+  EXPECT_EQ(checksum(encode(Format::kFifth, steady.keys->state())), 0x7d49e3522c8fbb9f);
   EXPECT_EQ(steady.keys->ordinary_keys(), steady.added);
   EXPECT_GT(steady.keys->cold()->count(), 800'000);
   for (uint64_t number = 0; number < steady.added + 10'000; number += 7)
@@ -137,6 +139,8 @@ TEST(ColdKeys, ABackupKeepsThemAndTheirLimitCannotFall) {
   GuestSpec spec = ledger_spec(16);
   spec.key_limit = 1;
   spec.key_history = kMaxKeyHistory;
+  // Otherwise a round would be so long that it wrote none of these.
+  if (spec.format >= Format::kSixth) spec.keys_in_memory = {1024};
   Driver guest("unit_annalist", spec);
   for (int number = 0; number < 3000; ++number)
     guest.send({"/payment/0", "", std::to_string(number)});

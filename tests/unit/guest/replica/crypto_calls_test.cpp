@@ -12,7 +12,7 @@ using CallArguments = std::vector<crypto::CallArgument>;
 
 GuestSpec spec_with_crypto() {
   GuestSpec spec = usual_spec();
-  spec.format = Format::kFourth;
+  spec.format = test::tested_format();
   spec.memory_mib = 8;
   return spec;
 }

@@ -141,6 +141,7 @@ void expect_determinism(const std::string& guest, GuestSpec spec, const MakeInpu
     SCOPED_TRACE(fmt::format("--gtest_random_seed={}, trial {}", seed, trial));
     Random random(seed * kTrials + trial);
     spec.mips = 20 + random() % 200;
+    spec.keys_in_memory = {static_cast<uint32_t>(trial % 2 * (1 + trial % 7))};
     std::vector<Stretch> log = make_log(random, make_input);
     for (Stretch& stretch : log) {
       if (adorn) adorn(random, stretch);

@@ -5,6 +5,13 @@
 namespace tercet::replica {
 namespace {
 
+// Only format 5 runs two programs at once.
+GuestSpec overlapping(const std::string& version = "1") {
+  GuestSpec spec = Notifier::spec(version);
+  spec.format = Format::kFifth;
+  return spec;
+}
+
 // Version 1 has a store, and a charge open.
 class Overlap : public ::testing::Test {
  protected:
@@ -27,12 +34,12 @@ class Overlap : public ::testing::Test {
     return shop.reply_to(charge.request).value().body;
   }
 
-  Notifier shop;
+  Notifier shop{overlapping()};
   Charge first;
 };
 
 TEST_F(Overlap, NoRequestWaitsForTheOldProgramsPartner) {
-  shop.order_upgrade(Notifier::spec("2"), shop.now());
+  shop.order_upgrade(overlapping("2"), shop.now());
   shop.run_for(50ms);
   EXPECT_EQ(end_charge(begin_charge()), "1 2");
   shop.run_for(50s);
@@ -43,7 +50,7 @@ TEST_F(Overlap, NoRequestWaitsForTheOldProgramsPartner) {
 }
 
 TEST_F(Overlap, UnlessTheTenantAsksRequestsWaitAndAreNoBacklog) {
-  GuestSpec alone = Notifier::spec("2");
+  GuestSpec alone = overlapping("2");
   alone.calls = {};
   shop.order_upgrade(alone, shop.now());
   const InputId later = shop.send({"/get", "charges"});
@@ -55,7 +62,7 @@ TEST_F(Overlap, UnlessTheTenantAsksRequestsWaitAndAreNoBacklog) {
 }
 
 TEST_F(Overlap, ANewProgramThatCannotStartLeavesTheOldOneItsRequests) {
-  GuestSpec broken = Notifier::spec();
+  GuestSpec broken = overlapping();
   broken.env.clear();
   EXPECT_NE(shop.upgrade(broken), "");
   shop.restore();
@@ -64,8 +71,8 @@ TEST_F(Overlap, ANewProgramThatCannotStartLeavesTheOldOneItsRequests) {
 }
 
 TEST_F(Overlap, ASecondUpgradeWaitsForItAndKeepsNoRequestOut) {
-  EXPECT_EQ(shop.upgrade(Notifier::spec("2")), "");
-  shop.order_upgrade(Notifier::spec("3"), shop.now());
+  EXPECT_EQ(shop.upgrade(overlapping("2")), "");
+  shop.order_upgrade(overlapping("3"), shop.now());
   shop.run_for(30s);
   const Charge second = begin_charge();
   EXPECT_EQ(end_charge(first), "1 1");
@@ -76,7 +83,7 @@ TEST_F(Overlap, ASecondUpgradeWaitsForItAndKeepsNoRequestOut) {
 
 TEST_F(Overlap, UndoingTheNewProgramsCrashKeepsTheOldOnesCommits) {
   const Charge second = begin_charge();
-  EXPECT_EQ(shop.upgrade(Notifier::spec("2")), "");
+  EXPECT_EQ(shop.upgrade(overlapping("2")), "");
   shop.ask({"/get", "charges"});
   EXPECT_EQ(end_charge(first), "1 1");
   EXPECT_EQ(shop.ask({"/doomed", "http://merchant/"}).status, 500);
@@ -84,7 +91,7 @@ TEST_F(Overlap, UndoingTheNewProgramsCrashKeepsTheOldOnesCommits) {
 }
 
 TEST_F(Overlap, AnOutageDoesNotUseUpItsLimit) {
-  EXPECT_EQ(shop.upgrade(Notifier::spec("2")), "");
+  EXPECT_EQ(shop.upgrade(overlapping("2")), "");
   shop.replica().skip_to(shop.now() + 1h);
   shop.run_for(1h + 100s);
   EXPECT_FALSE(shop.reply_to(first.request));
@@ -96,7 +103,7 @@ TEST_F(Overlap, AnOutageDoesNotUseUpItsLimit) {
 
 TEST(OverlapInPieces, EndsInTheSameStateFromASnapshotOfAnyMoment) {
   const auto play = [](bool restores) {
-    Notifier shop;
+    Notifier shop{overlapping()};
     const auto run = [&](int steps, Duration each) {
       for (; steps > 0; --steps) {
         shop.run_for(each);
@@ -107,7 +114,7 @@ TEST(OverlapInPieces, EndsInTheSameStateFromASnapshotOfAnyMoment) {
     shop.send({"/charge", "http://bank/"});
     shop.run_for(1ms);
     const Output call = shop.new_calls().at(0);
-    shop.order_upgrade(Notifier::spec("2"), shop.now());
+    shop.order_upgrade(overlapping("2"), shop.now());
     run(30, 1ms);
     shop.deliver(CallResult{call.id, {200, "", ""}});
     run(50, 1us);

@@ -7,6 +7,8 @@
 #include "common/base/codec.h"
 #include "common/base/files.h"
 #include "guest/keys/memories.h"
+#include "guest/replica/engine_state.h"
+#include "guest/replica/state_export.h"
 #include "unit/guest/replica/juggler.h"
 #include "wasm_kit/engines.h"
 
@@ -19,6 +21,29 @@ template <class T>
 T or_throw(Result<T> result) {
   if (!result) throw std::runtime_error(result.error().message);
   return std::move(*result);
+}
+
+// A guest with settings of a format that no longer runs was deployed in that format, and its state
+// has been raised since. Here that happens before its first step.
+Result<std::unique_ptr<Replica>> start(const std::shared_ptr<const Program>& program,
+                                       const GuestSpec& spec, ByteView origin,
+                                       const cold::SharedVersion& cold) {
+  if (spec.format >= kOldestFormat || !origin.empty())
+    return Replica::start(program, spec, origin, cold);
+  const Delta raised{.core = encode(EngineState{.format = test::tested_format(), .draws = {0}})};
+  StateHasher hasher;
+  hasher.add(raised);
+  Restorer restorer(spec);
+  TERCET_TRY(restorer.apply(raised));
+  return restorer.finish(program, hasher.finish(), cold);
+}
+
+// As a controller makes it: a restored guest has the cluster's format, which is no older than its
+// backup's.
+GuestSpec fit_for_origin(GuestSpec spec, ByteView origin) {
+  if (!origin.empty())
+    spec.format = std::max({spec.format, kOldestFormat, format_of_export(origin)});
+  return spec;
 }
 
 }  // namespace
@@ -50,8 +75,8 @@ std::string uuid_at(VirtualTime time, uint32_t distinction) {
 
 Driver::Driver(std::shared_ptr<const Program> program, GuestSpec spec, ByteView origin)
     : program_(std::move(program)),
-      spec_(std::move(spec)),
-      replica_(or_throw(Replica::start(program_, spec_, origin, cold_))),
+      spec_(fit_for_origin(std::move(spec), origin)),
+      replica_(or_throw(start(program_, spec_, origin, cold_))),
       last_upgrade_(last_ended_upgrade(spec_)) {
   provide_modules(*replica_);
 }
@@ -67,8 +92,7 @@ void Driver::provide_modules(Replica& replica) const {
   }
 }
 
-InputId Driver::park(const Sent& request, Format format) {
-  replica_->raise_format(format);
+InputId Driver::park(const Sent& request) {
   replica_->park(++last_batch_, now_, SharedBytes(encode(request.input())));
   return input_id(last_batch_, 0);
 }
@@ -135,9 +159,8 @@ std::string Driver::log() const {
 }
 
 Bytes Driver::back_up() {
-  const auto copy = [this, hash = snapshot()] { return or_throw(rebuild(deltas_, hash)); };
-  const Bytes forecast = Replica::make_format3_forecast(copy(), copy).value();
-  return replica_->export_state(/*consuming=*/false, VirtualTime::min(), forecast).value();
+  snapshot();
+  return replica_->export_state(/*consuming=*/false, VirtualTime::min()).value();
 }
 
 Driver Driver::successor(Duration later) {

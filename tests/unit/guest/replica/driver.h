@@ -60,10 +60,10 @@ class Driver {
   InputId deliver(const Input& input);
   InputId send(const Sent& request) { return deliver(request.input()); }
   // As while a seat is down. Replica::recall() delivers it.
-  InputId park(const Sent& request, Format format = test::tested_format());
+  InputId park(const Sent& request);
   // Without running. `next.module` is the name of a guest, or empty to keep it.
   void order_upgrade(const GuestSpec& next, VirtualTime at, bool force = false);
-  // For later upgrades to a spec of format 4.
+  // For later upgrades.
   void set_terms(const UpgradeTerms& terms) { terms_ = terms; }
   // Orders it, and runs until it has ended. Returns why it failed, or nothing.
   std::string upgrade(const GuestSpec& next, bool force = false);

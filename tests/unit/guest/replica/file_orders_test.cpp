@@ -11,7 +11,7 @@ class FileOrders : public testing::Test {
 
   static GuestSpec small_spec() {
     GuestSpec spec = usual_spec();
-    spec.format = Format::kFourth;
+    spec.format = test::tested_format();
     spec.data_mib = 1;
     return spec;
   }

@@ -1,7 +1,9 @@
 
 
+#include "common/model/caller_identity.h"
 #include "common/model/format3_checked_key.h"
 #include "common/model/known_token.h"
+#include "guest/replica/engine_state.h"
 #include "guest/replica/state_export.h"
 #include "unit/guest/replica/driver.h"
 #include "unit/guest/replica/format2_guest.h"
@@ -32,9 +34,31 @@ Driver with_settings_of(Format format) {
 }
 
 TEST(Format, NoGuestBeginsInOneThatNoLongerRuns) {
-  const auto replica = Replica::start(program_named("puppet"), spec_of(Format::kSecond));
+  const auto replica = Replica::start(program_named("puppet"), spec_of(Format::kFourth));
   ASSERT_FALSE(replica);
-  EXPECT_EQ(replica.error().message, "it would begin in format 2, which no longer runs");
+  EXPECT_EQ(replica.error().message, "its state is of format 4, which this release does not run");
+}
+
+TEST(Format, AStateWithTheThirdFormatsSeedsOrUpgradeIsRefused) {
+  const auto refusal_with = [](const std::function<void(EngineState&)>& edit) {
+    Driver driver("puppet");
+    EngineState state = decode<EngineState>(driver.replica().snapshot().delta.core).value();
+    edit(state);
+    const Result<> runs = check_runs(encode(state));
+    return runs ? "" : runs.error().message;
+  };
+  EXPECT_EQ(refusal_with([](EngineState&) {}), "");
+  EXPECT_THAT(refusal_with([](EngineState& state) { state.format = Format::kFourth; }),
+              testing::HasSubstr("format 4"));
+  EXPECT_THAT(refusal_with([](EngineState& state) { state.draws = {}; }),
+              testing::HasSubstr("seeds"));
+  EXPECT_THAT(refusal_with([](EngineState& state) {
+                state.kept.requests.emplace_back().unused_stream.seed.emplace();
+              }),
+              testing::HasSubstr("seeds"));
+  EXPECT_THAT(
+      refusal_with([](EngineState& state) { state.supervisor.plain.order = Supervisor::Order{}; }),
+      testing::HasSubstr("upgrade"));
 }
 
 TEST(Format, AGuestKeepsTheCostsOfItsSettings) {
@@ -60,7 +84,7 @@ Sent checked(const std::string& token, const std::string& key) {
 }
 
 TEST(CallersToken, ARepeatGetsItsReplyThoughTheCheckHasBeenTurnedOnOrOff) {
-  Driver driver("puppet", spec_of(Format::kThird));
+  Driver driver("puppet", usual_spec());
   driver.ask(bearing("ours", "before"));
   driver.ask(bearing("theirs", "foreign"));
   driver.ask(checked("ours", "during"));
@@ -75,11 +99,11 @@ TEST(CallersToken, ARepeatGetsItsReplyThoughTheCheckHasBeenTurnedOnOrOff) {
 }
 
 TEST(CallersToken, ARepeatGetsItsReplyThoughTheCheckHasBeenTurnedOnAndTheTokenReplaced) {
-  Driver driver("puppet", spec_of(Format::kThird));
+  Driver driver("puppet", usual_spec());
   driver.ask(bearing("first", "ours"));
   driver.ask(bearing("theirs", "foreign"));
   driver.deliver(CheckedToken{sha256("first")});
-  EXPECT_TRUE(check_fits(*program_named("puppet"), spec_of(Format::kThird), driver.back_up()));
+  EXPECT_TRUE(check_fits(*program_named("puppet"), usual_spec(), driver.back_up()));
   driver.restore();
   EXPECT_TRUE(driver.ask(checked("second", "ours")).replayed);
   EXPECT_EQ(driver.ask(checked("second", "foreign")).status, 422);
@@ -87,33 +111,34 @@ TEST(CallersToken, ARepeatGetsItsReplyThoughTheCheckHasBeenTurnedOnAndTheTokenRe
 }
 
 TEST(CallersToken, ABackupHasOneThatTheGuestHasYetToTake) {
-  Driver driver("puppet", spec_of(Format::kThird));
+  Driver driver("puppet", usual_spec());
   driver.ask(bearing("first", "ours"));
   driver.ask(bearing("theirs", "foreign"));
   driver.deliver(CheckedToken{sha256("first")});
-  Driver copy("puppet", spec_of(Format::kThird), driver.replica().export_state().value());
+  Driver copy("puppet", usual_spec(), driver.replica().export_state().value());
   EXPECT_TRUE(copy.ask(checked("second", "ours")).replayed);
   EXPECT_EQ(copy.ask(checked("second", "foreign")).status, 422);
 }
 
 TEST(Format, ABackupStartsNoGuestOfAnEarlierOne) {
-  Driver driver("puppet", spec_of(Format::kThird));
-  EXPECT_TRUE(check_fits(*program_named("puppet"), spec_of(Format::kFourth), driver.back_up()));
-  driver.replica().raise_format(Format::kFourth);
-  EXPECT_FALSE(check_fits(*program_named("puppet"), spec_of(Format::kThird), driver.back_up()));
-  EXPECT_TRUE(check_fits(*program_named("puppet"), spec_of(Format::kFourth), driver.back_up()));
+  const Format newest{known_formats().newest};
+  Driver driver("puppet", spec_of(kOldestFormat));
+  EXPECT_TRUE(check_fits(*program_named("puppet"), spec_of(newest), driver.back_up()));
+  driver.replica().raise_format(newest);
+  EXPECT_FALSE(check_fits(*program_named("puppet"), spec_of(kOldestFormat), driver.back_up()));
+  EXPECT_TRUE(check_fits(*program_named("puppet"), spec_of(newest), driver.back_up()));
 }
 
 TEST(CallersToken, ARestoredGuestKnowsWhichWereChecked) {
-  Driver driver("puppet", spec_of(Format::kThird));
+  Driver driver("puppet", usual_spec());
   driver.ask(checked("ours", "key"));
-  Driver copy("puppet", spec_of(Format::kThird), driver.replica().export_state().value());
+  Driver copy("puppet", usual_spec(), driver.replica().export_state().value());
   EXPECT_TRUE(copy.ask(bearing("ours", "key")).replayed);
   EXPECT_EQ(copy.ask(bearing("theirs", "key")).status, 422);
 }
 
 TEST(CallersToken, IsNotComparedIfItsHeaderIsIgnored) {
-  GuestSpec spec = spec_of(Format::kThird);
+  GuestSpec spec = usual_spec();
   spec.ignored_headers = {"Authorization"};
   Driver driver("puppet", spec);
   driver.ask(checked("ours", "key"));
@@ -121,7 +146,7 @@ TEST(CallersToken, IsNotComparedIfItsHeaderIsIgnored) {
 }
 
 TEST(CallersToken, ARepeatGetsTheReplyThatWasRecordedInTheSecondFormat) {
-  GuestSpec spec = spec_of(Format::kThird);
+  GuestSpec spec = usual_spec();
   Driver driver = restore_format2_guest(spec);
   EXPECT_TRUE(driver.ask(bearing("first", "ours")).replayed);
   EXPECT_EQ(driver.ask(bearing("theirs", "ours")).status, 422);
@@ -129,7 +154,7 @@ TEST(CallersToken, ARepeatGetsTheReplyThatWasRecordedInTheSecondFormat) {
 }
 
 TEST(CallersToken, AReplyOfTheSecondFormatCanBeFetchedOnceTheCheckIsTurnedOff) {
-  GuestSpec spec = spec_of(Format::kThird);
+  GuestSpec spec = usual_spec();
   Driver driver = restore_format2_guest(spec);
   driver.deliver(CheckedToken{sha256("ours")});
   EXPECT_TRUE(driver.ask(bearing("ours", "checked")).replayed);
@@ -141,8 +166,16 @@ class UncheckedTokens : public testing::Test {
  protected:
   UncheckedTokens() { driver.deliver(CheckedToken{sha256("first")}); }
   Received ask(const std::string& token, const std::string& key) {
-    const Bytes print = CheckedKey::print_of(spec, bearing(token, key).headers);
-    return driver.ask({.target = "/count", .key = CheckedKey::join(key, token, print)});
+    return ask_with(bearing(token, key).headers, token, key);
+  }
+  // `header` has the token, which a gateway has checked and taken out.
+  Received ask_with(const std::string& header, const std::string& token, const std::string& key) {
+    Bytes storage;
+    const Bytes hash = sha256(token), print = CheckedKey::print_of(spec, header);
+    Sent sent{.target = "/count", .key = key};
+    sent.caller = identify_caller(spec, "", hash, storage);
+    sent.caller->format2_print = print;
+    return driver.ask(sent);
   }
   // Other clients write the header otherwise.
   void misspell(const std::string& token, size_t ways) {
@@ -151,9 +184,7 @@ class UncheckedTokens : public testing::Test {
       for (size_t at = 0; at < scheme.size(); ++at) {
         if (((way >> at) & 1) != 0) scheme[at] = "bearer"[at];
       }
-      const Bytes print =
-          CheckedKey::print_of(spec, "authorization: " + scheme + ' ' + token + '\n');
-      driver.ask({.target = "/count", .key = CheckedKey::join(scheme, token, print)});
+      ask_with("authorization: " + scheme + ' ' + token + '\n', token, scheme);
     }
   }
 
@@ -186,7 +217,7 @@ class UncheckedTokens : public testing::Test {
   }
 
   std::vector<KnownToken> known;
-  GuestSpec spec = spec_of(Format::kThird);
+  GuestSpec spec = usual_spec();
   Driver driver = restore_format2_guest(spec);
 };
 
@@ -245,10 +276,10 @@ TEST_F(UncheckedTokens, AreRememberedThoughSevenOtherSpellingsCameFirst) {
 
 TEST_F(UncheckedTokens, AreRememberedThoughTheCheckIsTurnedOnAgainWithManyOthers) {
   change_token("first");
-  driver.ask(bearing("7", "of the third format"));
+  driver.ask(bearing("7", "of a later format"));
   turn_on_with_many_others();
   EXPECT_TRUE(ask("99", "ours").replayed);
-  EXPECT_TRUE(ask("99", "of the third format").replayed);
+  EXPECT_TRUE(ask("99", "of a later format").replayed);
   EXPECT_EQ(ask("99", "foreign").status, 422);
 }
 
@@ -267,7 +298,6 @@ TEST_F(UncheckedTokens, AreRememberedThoughTheirRepliesHaveOtherCredentialsToo) 
   auto first_try = bearing("0", "key");
   first_try.headers += cookie;
   driver.ask(first_try);
-  driver.replica().raise_format(Format::kFourth);
   const auto repeat = [&](const std::string& token) {
     return driver.ask(
         {.target = "/count", .key = CheckedKey::join("key", token), .headers = cookie});
@@ -286,20 +316,12 @@ TEST_F(UncheckedTokens, ThatNoKeyCameWithWhileCheckedOpenTheirRepliesOnceNamedAs
   EXPECT_EQ(ask("second", "foreign").status, 422);
 }
 
-// Seats of the last release give these bytes, and vote with ours.
-TEST_F(UncheckedTokens, ThatComeWithNoPrintAreRefusedAsInTheLastRelease) {
-  const Received refusal = driver.ask(checked("first", "ours"));
-  EXPECT_EQ(refusal.status, 422);
-  EXPECT_TRUE(refusal.headers.starts_with("Upgrade: tercet-seed/" + to_hex(first_key_seed(spec)) +
-                                          spec.inherited_key_seed.value + "\r\n"));
-}
-
 TEST(CallersToken, ARequestThatWaitsWhileTheFormatIsRaisedHasOneKeyOnEveryReplica) {
   std::vector<Digest> hashes;
   for (const bool restores : {false, true}) {
-    Driver driver("puppet", spec_of(Format::kThird));
+    Driver driver("puppet", spec_of(kOldestFormat));
     driver.send(bearing("ours", "key"));
-    driver.replica().raise_format(Format::kFourth);
+    driver.replica().raise_format(Format{known_formats().newest});
     if (restores) driver.restore();
     driver.run_for(10ms);
     hashes.push_back(driver.snapshot());

@@ -14,6 +14,9 @@ GuestSpec spec_with_small_store(Format format) {
 
 class FullStore : public testing::Test {
  protected:
+  explicit FullStore(Format format = test::tested_format())
+      : guest_("bookkeeper", spec_with_small_store(format)) {}
+
   DataFill data_fill() {
     const auto fills = guest_.outputs_of(OutputKind::kFill);
     return fills.empty() ? DataFill{} : decode<GuestFill>(fills.back().payload)->data;
@@ -59,7 +62,13 @@ class FullStore : public testing::Test {
   }
 
   uint64_t answered_ = 0;
-  Driver guest_{"bookkeeper", spec_with_small_store(Format::kFourth)};
+  Driver guest_;
+};
+
+// From format 6 on, a job that writes until it is refused waits instead: see rest_test.cpp.
+class FullStoreBeforeRest : public FullStore {
+ protected:
+  FullStoreBeforeRest() : FullStore(Format::kFourth) {}
 };
 
 TEST_F(FullStore, BooksEveryChargeThatLeftThoughNewWorkWouldUseUpTheRoom) {
@@ -95,11 +104,13 @@ TEST_F(FullStore, BooksEveryChargeThoughNewWorkComesBeforeItsFirstResult) {
   EXPECT_TRUE(guest_.reply_to(last_note));
 }
 
-TEST_F(FullStore, BooksEveryChargeThoughATimerStoresAllThatItCan) { pay_beside_a_timer("/hoard"); }
+TEST_F(FullStoreBeforeRest, BooksEveryChargeThoughATimerStoresAllThatItCan) {
+  pay_beside_a_timer("/hoard");
+}
 
 TEST_F(FullStore, BooksEveryChargeThoughATimerFillsAFile) { pay_beside_a_timer("/spool"); }
 
-TEST_F(FullStore, KeepsRoomForTheCallsThatAnUpgradeLeftOpen) {
+TEST_F(FullStoreBeforeRest, KeepsRoomForTheCallsThatAnUpgradeLeftOpen) {
   pay_once(3000);
   guest_.ask({"/batch"});
   GuestSpec next = spec_with_small_store(Format::kFourth);
@@ -149,7 +160,7 @@ TEST_F(FullStore, ChargesNobodyUntilKeysAreDeleted) {
 
 TEST_F(FullStore, ChargesAgainWithALargerQuota) {
   fill_up_to_the_reserve();
-  GuestSpec larger = spec_with_small_store(Format::kFourth);
+  GuestSpec larger = spec_with_small_store(test::tested_format());
   larger.data_mib = 4;
   ASSERT_EQ(guest_.upgrade(larger), "");
   guest_.send({"/pay"});

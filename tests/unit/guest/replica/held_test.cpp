@@ -176,7 +176,7 @@ TEST_F(Held, ABackupHasTheKeptRequests) {
   revive();
   EXPECT_EQ(copy.ask({"/count"}).number(), kMaxBatchInputs + 1);
   EXPECT_TRUE(copy.ask(draw).replayed);
-  EXPECT_EQ(copy.ask(draw).body == driver.ask(draw).body, spec.format == Format::kThird);
+  EXPECT_NE(copy.ask(draw).body, driver.ask(draw).body);
 }
 
 TEST_F(Held, ARequestIsDeliveredIfOneOfItsTriesWasToldThatItIsSaved) {

@@ -104,8 +104,7 @@ TEST(Calls, AreCheckedAndLimited) {
   EXPECT_EQ(verdict_of(driver, {.target = "/call", .body = "http://a/", .headers = "Host: b\r\n"}),
             MessageVerdict::kBadHeaders);
   EXPECT_EQ(verdict_of(driver, {"/call/1100", "http://a/"}), MessageVerdict::kTooManyCalls);
-  EXPECT_THAT(driver.outputs_of(OutputKind::kCall),
-              SizeIs(test::tested_format() == Format::kThird ? 256 : 1024));
+  EXPECT_THAT(driver.outputs_of(OutputKind::kCall), SizeIs(1024));
 }
 
 TEST(Calls, ByDefaultReachFiftyThousandOrWhatTheGuestsMemoryAllows) {
@@ -125,7 +124,7 @@ TEST(Calls, AFewCostLittleTimeAndManyComeAtTenThousandASecond) {
   driver.ask({"/call/250", "http://a/"});
   const std::vector<Output> calls = driver.outputs_of(OutputKind::kCall);
   ASSERT_THAT(calls, SizeIs(250));
-  EXPECT_EQ(calls[50].at - calls[0].at < 1ms, test::tested_format() != Format::kThird);
+  EXPECT_LT(calls[50].at - calls[0].at, 1ms);
   EXPECT_GE(calls[249].at - calls[149].at, 10ms);
 }
 

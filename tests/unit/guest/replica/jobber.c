@@ -8,7 +8,7 @@
 //   /charge   calls and adds that, or logs "no room"
 //   /doze     sleeps for 10 ms                    /drip N   calls after each of N idle seconds
 //   /lock     is exclusive until a chain ends     /hold     is never answered
-//   /get      makes a call that only reads
+//   /get      makes a call that only reads        /task N   reports a task, or with 0 none
 //   /await N  sets a timer as /timer does, and is never answered
 //
 // With RUNTIME it says that it has nothing to save, and with SAVES it asks to stop, as the SDKs do.
@@ -18,6 +18,10 @@
 #include <time.h>
 
 #include "tercet_timers.h"
+
+// Only a host of format 5 heeds it.
+__attribute__((import_module("tercet"), import_name("mark_exclusive"))) void tercet_mark_exclusive(
+    bool is_exclusive);
 
 static long links_left[1 << 16];
 static void* volatile kept;
@@ -89,6 +93,7 @@ static void serve(const tercet_event* request) {
                 60000000000);
   if (tercet_equals(request->target, "/drip")) drips = number;
   if (tercet_equals(request->target, "/lock")) tercet_mark_exclusive(true);
+  if (tercet_equals(request->target, "/task")) tercet_report_work(number);
   if (tercet_equals(request->target, "/send")) call_bank("Tercet-Needs-No-Room: true\r\n");
   if (tercet_equals(request->target, "/charge")) {
     const int64_t call = call_bank("");

@@ -14,7 +14,7 @@ std::shared_ptr<const Program> json_caller(const std::vector<crypto::CallArgumen
 
 Output halt_after_scan(const std::vector<crypto::CallArgument>& arguments, uint32_t mips = 832) {
   GuestSpec spec = usual_spec();
-  spec.format = Format::kFourth;
+  spec.format = test::tested_format();
   spec.memory_mib = 8;
   spec.mips = mips;
   Driver guest(json_caller(arguments), spec, {});

@@ -2,12 +2,13 @@
 //
 //   charge  calls a bank. The result adds one to the store's count, and the reply is that count.
 //           The result "again" makes it call once more, "nap" sleep for 6 s, "doze" for 1 s,
-//           and "trap" crash.
+//           "trap" crash, and "bulky" store 2 MB more.
 //   count   replies with that count       timer   sends a webhook in NUMBER ms
 //   burn    computes                      trap    counts, computes, and crashes
 //   poll    computes until input is due   large   replies with NUMBER bytes
 //   files   makes the body's number of files NUMBER bytes long, and replies how many it could
 //   thin    deletes all but each NUMBERth of those    wipe  does so, computes, and crashes
+//   store   charges by a stored call, whose booking adds one to the count. The reply awaits that.
 //   filled  replies how many of them end in the byte that `files` wrote
 #include <fcntl.h>
 #include <time.h>
@@ -51,14 +52,29 @@ static void book(const tercet_event* result) {
   if (tercet_equals(result->body, "nap")) sleep(6);
   if (tercet_equals(result->body, "doze")) sleep(1);
   if (tercet_equals(result->body, "trap")) abort();
+  static char receipt[1000000];
+  for (int half = 0; half < 2 && tercet_equals(result->body, "bulky"); ++half)
+    tercet_put(text_of(2 * (long long)result->id + half), tercet_text_of(receipt, sizeof receipt));
   tercet_reply(request, 200, TERCET_TEXT(""), text_of(count_one()));
 }
 
 static void run_timer(void) {
   tercet_timer timer;
   if (!tercet_take_timer(&timer)) return;
+  if (timer.result.outcome != TERCET_NO_CALL) {
+    tercet_put(timer.name, timer.result.body);
+    count_one();
+    return;
+  }
   tercet_send_webhook(&(tercet_webhook){.url = TERCET_TEXT("http://merchant/")});
   if (tercet_commit() != 0) abort();
+}
+
+static void store_charge(const tercet_event* request) {
+  tercet_store_call(request->target, &(tercet_stored_call){.url = TERCET_TEXT("http://vault/")});
+  const int status = tercet_commit() == 0 ? 202 : 507;
+  sprintf(text, "Tercet-Await: %s\r\nAwaited: yes\r\n", request->target.data);
+  tercet_reply(request->id, status, tercet_string(text), TERCET_TEXT(""));
 }
 
 static int set_timer(long long ms) {
@@ -96,6 +112,7 @@ static void serve(const tercet_event* request) {
   const long long number = strtoll(request->target.data + length + 2, NULL, 10);
   const long files = visit_files(command, number, strtol(request->body.data, NULL, 10));
   if (IS("charge")) return charge(request->id);
+  if (IS("store")) return store_charge(request);
   if (IS("timer")) set_timer(number);
   if (IS("trap")) count_one();
   if (IS("burn") || IS("trap")) burn(number);

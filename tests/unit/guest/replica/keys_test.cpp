@@ -1,6 +1,5 @@
 #include <random>
 
-#include "common/base/format_rules.h"
 #include "guest/keys/key_table.h"
 #include "guest/keys/memories.h"
 #include "guest/work/open_requests.h"
@@ -140,11 +139,10 @@ TEST(Keys, WithoutTheirRepliesOutliveCrashesUpgradesAndSnapshots) {
   for (int key = 0; key < 400; ++key) EXPECT_EQ(count(driver, std::to_string(key)).status, 410);
 
   spec.key_history = 10;
-  const bool may_forget = spec.format == Format::kThird;
-  ASSERT_EQ(driver.upgrade(spec).empty(), may_forget);
+  ASSERT_NE(driver.upgrade(spec), "");
   driver.restore();
   for (int key = 390; key < 400; ++key) EXPECT_EQ(count(driver, std::to_string(key)).status, 410);
-  EXPECT_EQ(count(driver, "0").status, may_forget ? 200 : 410);
+  EXPECT_EQ(count(driver, "0").status, 410);
 }
 
 TEST(Keys, WithoutTheirRepliesExpireToo) {
@@ -167,31 +165,6 @@ TEST(Keys, ThatExpireWithTheirRepliesTakeNoMemoryInTheHistory) {
     table.remember(key_named(hasher, std::to_string(i)), VirtualTime(1s * i), "done");
   }
   EXPECT_EQ(memories.key_history->size(), 0);
-}
-
-TEST(Keys, InFormat3TheHistoryHasTheLastSoManyAndNoStranger) {
-  constexpr uint32_t kReplies = 10, kHistory = 40'000, kKeys = 200'000;
-  GuestSpec spec = remembering(kReplies, 24h, kHistory);
-  spec.format = Format::kThird;
-  const Memories memories = Memories::reserve(spec).value();
-  KeyTable table(spec, spec.format, memories, {});
-  const KeyHasher hasher(spec);
-  KeyTable::Remembered first;
-  const auto key = [&](uint32_t number) { return key_named(hasher, std::to_string(number)); };
-  for (uint32_t i = 0; i < kKeys; ++i) {
-    ASSERT_EQ(table.find(key(i), {}, first), KeyTable::Finding::kNew);
-    table.remember(key(i), {}, "done");
-    if (i < kReplies + kHistory) continue;
-    ASSERT_EQ(table.find(key(i + 1 - kReplies - kHistory), {}, first), KeyTable::Finding::kTooOld);
-  }
-  const KeyTable rebuilt(spec, spec.format, memories, table.state());
-  uint32_t known = 0;
-  for (uint32_t i = 0; i < kKeys - kReplies; ++i) {
-    const KeyTable::Finding finding = table.find(key(i), {}, first);
-    ASSERT_EQ(rebuilt.find(key(i), {}, first), finding);
-    known += finding == KeyTable::Finding::kTooOld ? 1 : 0;
-  }
-  EXPECT_THAT(known, testing::AllOf(testing::Ge(kHistory), testing::Le(kHistory * 101 / 100)));
 }
 
 TEST(Keys, ExpireAndMayThenBeUsedAgain) {
@@ -254,6 +227,16 @@ TEST(Keys, LargeRepliesPushOlderKeysOut) {
   EXPECT_EQ(driver.ask({"/large/1000000", "", "3"}).status, 410);
 }
 
+TEST(Keys, ACallersHashesDoNotDependOnTheCallerBefore) {
+  const GuestSpec spec{.seed = "seed"};
+  const KeyHasher used(spec);
+  const std::string token(32, 'a'), other = token.substr(1) + "b", longer = token + "c";
+  for (const std::string& hash : {token, token, other, token, longer, longer, token.substr(1)}) {
+    EXPECT_EQ(used.of_token(hash), used.fingerprint({"bearer token", hash}));
+    EXPECT_EQ(used.of_headers(hash), used.fingerprint({"caller's headers", hash}));
+  }
+}
+
 TEST(Uuids, AreToldFromOtherKeys) {
   EXPECT_EQ(stamp_of("017f22e2-79b0-7cc3-98c4-dc0c0c07398f"), 0x017f22e279b0);
   EXPECT_EQ(stamp_of("017F22E2-79B0-7CC3-B8C4-DC0C0C07398F"), 0x017f22e279b0);
@@ -261,6 +244,24 @@ TEST(Uuids, AreToldFromOtherKeys) {
   EXPECT_EQ(stamp_of("017f22e2-79b0-7cc3-c8c4-dc0c0c07398f"), kNoStamp);
   EXPECT_EQ(stamp_of("017f22e2-79b0-7cc3-98c4-dc0c0c07398g"), kNoStamp);
   EXPECT_EQ(stamp_of("017f22e2"), kNoStamp);
+}
+
+TEST(Uuids, AreJudgedByEachOfTheirBytes) {
+  const std::string uuid = "017f22e2-79b0-7cc3-98c4-dc0c0c07398f";
+  for (size_t at = 0; at < uuid.size(); ++at) {
+    const ByteView allowed = uuid[at] == '-' ? "-"
+                             : at == 14      ? "7"
+                             : at == 19      ? "89abAB"
+                                             : "0123456789abcdefABCDEF";
+    for (int byte = 0; byte < 256; ++byte) {
+      std::string key = uuid;
+      key[at] = static_cast<char>(byte);
+      const Stamp expected = allowed.find(key[at]) == ByteView::npos
+                                 ? kNoStamp
+                                 : std::stoll(key.substr(0, 8) + key.substr(9, 4), nullptr, 16);
+      ASSERT_EQ(stamp_of(key), expected) << at << " " << byte;
+    }
+  }
 }
 
 TEST(Uuids, AreGoneOnceForgotten) {
@@ -380,9 +381,6 @@ TEST(Uuids, AreNeverNewTwiceWhateverTheClientsClocks) {
 
 class KeysByKind : public testing::Test {
  protected:
-  void SetUp() override {
-    if (!format_rules::queues_keys_by_kind(test::tested_format())) GTEST_SKIP() << "needs format 5";
-  }
   static Sent read_by_a_sibling(const std::string& target, const std::string& key) {
     return {target, "", key, "GET", "Tercet-Caller: shop\r\n"};
   }
@@ -463,8 +461,7 @@ TEST_F(KeysByKind, SiblingsReadsHaveHalfOfAFullTable) {
 TEST_F(KeysByKind, NoMixIsEverNewTwiceOrOutgrowsItsMemory) {
   GuestSpec spec = remembering(50, 24h, 20'000);
   const Memories memories = Memories::reserve(spec).value();
-  Format format = Format::kFourth;
-  auto table = std::make_unique<KeyTable>(spec, format, memories, KeyTable::State{});
+  auto table = std::make_unique<KeyTable>(spec, spec.format, memories, KeyTable::State{});
   const KeyHasher hasher(spec);
   std::mt19937 random(7);
   std::vector<Key> keys;
@@ -473,8 +470,8 @@ TEST_F(KeysByKind, NoMixIsEverNewTwiceOrOutgrowsItsMemory) {
   };
   for (uint32_t i = 0; i < 40'000; ++i) {
     const VirtualTime now(1s + i * 1ms);
-    if (i == 10'000) table->set_format(format = Format::kFifth);
-    if (i % 3000 == 0) table = std::make_unique<KeyTable>(spec, format, memories, table->state());
+    if (i % 3000 == 0)
+      table = std::make_unique<KeyTable>(spec, spec.format, memories, table->state());
     const auto kind = i < 9000 ? 1 : random() % 3;
     keys.push_back(key_named(hasher, kind == 0 ? std::to_string(i) : uuid_at(now - 1s, i)));
     if (kind == 2) keys.back().credentials = Key::kOfASiblingsRead;

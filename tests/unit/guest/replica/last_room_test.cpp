@@ -1,4 +1,5 @@
 // A store with no room left loses no booking, and stops no timer or webhook that would empty it.
+// The tests of results that wait are of format 5: rest_test.cpp has those of later formats.
 #include <set>
 
 #include "common/base/codec.h"

@@ -1,4 +1,4 @@
-// A guest with --listen: docs/listening.md. Its upgrades here are those of earlier formats, whose
+// A guest with --listen: docs/languages.md. Its upgrades here are those of earlier formats, whose
 // logs must replay as they ran. upgrade_steps_test.cpp has today's.
 #include <gtest/gtest-spi.h>
 
@@ -13,7 +13,6 @@ namespace {
 
 using guest::SocketTable;
 using testing::HasSubstr;
-using testing::Pair;
 
 GuestSpec listening(const std::string& style) {
   GuestSpec spec = usual_spec({"STYLE=" + style});
@@ -196,19 +195,16 @@ TEST(Listening, AReplyIsWithheldUntilTheServerWaitsOrForATenthOfASecond) {
   }
 }
 
-TEST(Listening, ASkipAmidABadRequestsTurnMakesItsCrashFinalOnlyBeforeFormat5) {
-  for (const auto& [format, status] : {std::pair(Format::kFourth, 502), {Format::kFifth, 500}}) {
-    GuestSpec spec = listening("close");
-    spec.env.emplace_back("SCRIPT=ar1ar2s1c1s2");
-    spec.format = format;
-    Driver server("server", spec);
-    server.send(kGood);
-    const InputId bad = server.send(kBad);
-    server.run_for(10ms);
-    server.replica().skip_to(server.now() + 1s);
-    server.run_for(2s);
-    EXPECT_EQ(server.reply_to(bad).value().status, status);
-  }
+TEST(Listening, ASkipAmidABadRequestsTurnDoesNotMakeItsCrashFinal) {
+  GuestSpec spec = listening("close");
+  spec.env.emplace_back("SCRIPT=ar1ar2s1c1s2");
+  Driver server("server", spec);
+  server.send(kGood);
+  const InputId bad = server.send(kBad);
+  server.run_for(10ms);
+  server.replica().skip_to(server.now() + 1s);
+  server.run_for(2s);
+  EXPECT_EQ(server.reply_to(bad).value().status, 500);
 }
 
 TEST(Listening, ABackupHasTheRepliesThatAreWithheldUnlessTheyAreToBeTakenBack) {
@@ -268,131 +264,20 @@ TEST(Listening, ABlockingReadBeyondTheRequestFindsTheEnd) {
   EXPECT_EQ(server.ask({"/accepted"}).number(), 2);
 }
 
-TEST(Listening, ALookForEventsInPassingDoesNotEndASave) {
-  // It then exits, blocks or spins.
-  for (const char* after : {"UNUSED=", "AFTER_SAVING=-1", "AFTER_SAVING=0"}) {
-    GuestSpec spec = listening("poll");
-    spec.format = Format::kThird;
-    spec.env.insert(spec.env.end(), {"LOOKS_AS_IT_SAVES=1", "STDIN_NEVER_BLOCKS=1", after});
-    Server server(spec);
-    for (int count = 1; count <= 4; ++count) {
-      EXPECT_EQ(server.ask({"/count"}).number(), count) << after;
-      EXPECT_EQ(server.upgrade(spec), "") << after;
-    }
-  }
-}
-
-TEST(Listening, AServerThatSleepsBetweenItsLooksCanBeUpgraded) {
-  GuestSpec spec = listening("poll");
-  spec.format = Format::kThird;
-  spec.env.emplace_back("SLEEPS_AFTER_SAVING=1");
-  Server server(spec);
-  server.ask({"/count"});
-  spec.env.emplace_back("HAS_THREADS=1");
-  EXPECT_EQ(server.upgrade(spec), "");
-  EXPECT_EQ(server.ask({"/count"}).number(), 2);
-  // One of its other threads may still be saving.
-  EXPECT_THAT(server.upgrade(spec), HasSubstr("did not save"));
-}
-
-// The new program would make those calls again, from what was saved.
-TEST(Listening, NoCallLeavesThatAServerMakesOnceItHasSavedAndLooked) {
-  for (const char* rest : {"CALLS_AFTER_SAVING=1000", "CALLS_AFTER_SAVING=100000"}) {
-    for (const bool has_threads : {false, true}) {
-      GuestSpec spec = listening("poll");
-      spec.format = Format::kThird;
-      spec.env.insert(spec.env.end(), {rest, has_threads ? "HAS_THREADS=1" : "UNUSED="});
-      Server server(spec);
-      server.ask({"/count"});
-      EXPECT_EQ(server.upgrade(spec).empty(), !has_threads) << rest;
-      EXPECT_EQ(server.ask({"/count"}).number(), 2) << rest;
-      EXPECT_EQ(server.outputs_of(OutputKind::kCall).size(), 0) << rest;
-    }
-  }
-}
-
-TEST(Listening, ALookForEventsInPassingDoesNotEndAStart) {
-  GuestSpec spec = listening("spin");
-  spec.format = Format::kThird;
-  Server server(spec);
-  EXPECT_EQ(server.upgrade(spec), "");
-  server.ask({"/count"});
-  spec.env.insert(spec.env.end(), {"STDIN_NEVER_BLOCKS=1", "LOOKS_AS_IT_STARTS=1000"});
-  EXPECT_THAT(server.upgrade(spec), HasSubstr("as it started"));
-  EXPECT_EQ(server.ask({"/count"}).number(), 2);
-  // It may be spinning for a call's result, which cannot come before it has taken over.
-  spec.env.back() = "LOOKS_AS_IT_STARTS=1000000000";
-  EXPECT_EQ(server.upgrade(spec), "");
-}
-
-TEST(Listening, ANewProgramThatSleepsBetweenItsLooksForAResultTakesOver) {
-  for (const auto& [how, longest] : {std::pair("UNUSED=", 1s), {"STDIN_NEVER_BLOCKS=1", 6s}}) {
-    GuestSpec spec = listening("close");
-    spec.format = Format::kThird;
-    Server server(spec);
-    spec.env.insert(spec.env.end(), {"CALLS_AS_IT_STARTS=1", how});
-    EXPECT_EQ(server.upgrade(spec), "") << how;
-    EXPECT_LT(server.outputs_of(OutputKind::kUpgrade).back().at, VirtualTime(longest)) << how;
-    server.deliver(CallResult{1, {.status = 200}});
-    EXPECT_EQ(server.ask({"/count"}).number(), 1) << how;
-  }
-}
-
 // Slow, so that its seconds are soon over.
 GuestSpec slow_server(const std::string& style, const std::vector<std::string>& more = {}) {
   GuestSpec spec = listening(style);
-  spec.format = Format::kThird;
+  spec.restart_on_crash = true;
   spec.mips = 10;
   spec.env.insert(spec.env.end(), more.begin(), more.end());
   return spec;
 }
 
-// Why its upgrade was refused, if it was, and what it counts next. It has counted to 1 before.
-std::pair<std::string, int> upgrade_and_count(const std::string& style,
-                                              const std::vector<std::string>& env) {
-  const GuestSpec spec = slow_server(style, env);
-  Server server(spec);
-  server.ask({"/count"});
-  std::string refusal = server.upgrade(spec);
-  EXPECT_EQ(server.outputs_of(OutputKind::kCall).size(), 0);
-  return {std::move(refusal), server.ask({"/count"}).number()};
-}
-
-// It is back at its usual work, which the new program would do again.
-TEST(Listening, NoCallLeavesAfterASaveAndALookThoughAFileIsOpen) {
-  EXPECT_THAT(upgrade_and_count("poll", {"PAYS_AFTER_SAVING=1"}), Pair("", 2));
-  EXPECT_THAT(upgrade_and_count("poll", {"LEAVES_IT_OPEN=1", "AFTER_SAVING=-1"}), Pair("", 2));
-  for (const char* how : {"UNUSED=", "AWAITS_RESULTS=1"}) {
-    EXPECT_THAT(upgrade_and_count("poll", {"LEAVES_IT_OPEN=1", "CALLS_AFTER_SAVING=100000", how}),
-                Pair("", 2));
-  }
-}
-
-TEST(Listening, ALookDoesNotEndTheSaveOfARuntimeThatHasNoFileOpen) {
-  std::vector<std::string> env = {"LOOKS_BEFORE_IT_SAVES=1", "STDIN_NEVER_BLOCKS=1"};
-  EXPECT_THAT(upgrade_and_count("poll", env), Pair("", 2));
-  env.insert(env.end(), {"STDOUT_NEVER_BLOCKS=1", "CLOSES_STDIN=1"});
-  EXPECT_THAT(upgrade_and_count("poll", env), Pair("", 2));
-}
-
-TEST(Listening, AServerThatHasClosedStdinCanBeUpgraded) {
-  EXPECT_THAT(upgrade_and_count("poll", {"CLOSES_STDIN=1", "SLEEPS_AFTER_SAVING=1"}), Pair("", 2));
-  EXPECT_THAT(upgrade_and_count("spin", {"CLOSES_STDIN=1", "CHORE=5000"}), Pair("", 1));
-}
-
-// Its call cannot leave before that, and it may give the result only a short time.
-TEST(Listening, ANewProgramThatWorksBetweenItsLooksForAResultTakesOverSoon) {
-  Server server(slow_server("close"));
-  server.order_upgrade(slow_server("close", {"CALLS_AS_IT_STARTS=1", "CHORE=1"}), server.now());
-  server.run_for(2s);
-  EXPECT_EQ(server.outputs_of(OutputKind::kCall).size(), 1);
-  server.run_for(10s);
-  server.deliver(CallResult{1, {.status = 200}});
-  EXPECT_EQ(server.ask({"/count"}).number(), 1);
-}
-
+// A server that never blocks cannot show that its job has ended, so its upgrade is refused.
 TEST(Listening, AnUpgradeWaitsForAJobThatLooksAtItsSockets) {
-  for (const char* how : {"UNUSED=", "FINE_SLICES=1", "STDIN_NEVER_BLOCKS=1"}) {
+  for (const auto& [how, outcome] : {std::pair("UNUSED=", "has taken over"),
+                                     {"FINE_SLICES=1", "has taken over"},
+                                     {"STDIN_NEVER_BLOCKS=1", "--done-at look"}}) {
     const GuestSpec spec = slow_server("close", {how});
     Server server(spec);
     server.run_for(100ms);
@@ -402,7 +287,7 @@ TEST(Listening, AnUpgradeWaitsForAJobThatLooksAtItsSockets) {
     server.run_for(1s);
     server.restore();
     EXPECT_EQ(server.ask({"/count"}).number(), 2) << how;
-    EXPECT_THAT(server.log(), HasSubstr("has taken over")) << how;
+    EXPECT_THAT(server.log(), HasSubstr(outcome)) << how;
   }
 }
 
@@ -424,40 +309,6 @@ TEST(Listening, AnUpgradeIsRefusedIfSuchAJobTakesTooLong) {
   EXPECT_THAT(server.upgrade(spec), HasSubstr("did not finish"));
   EXPECT_EQ(server.upgrade(spec), "");
   EXPECT_EQ(server.ask({"/count"}).number(), 2);
-}
-
-TEST(Listening, AServerThatOnlyPollsCanBeUpgraded) {
-  const std::pair<std::vector<std::string>, Duration> cases[] = {
-      {{}, 1s},
-      {{"CHORE=5000"}, 1s},
-      {{"REST=1000"}, 1s},
-      {{"STDIN_NEVER_BLOCKS=1", "REST=1000", "CHORE=5000"}, 1s},
-      {{"WAITS_ONCE=1", "REST=1000", "CHORE=5000"}, 1s},
-      {{"WAITS_ONCE=1"}, 5s},
-      {{"STDIN_NEVER_BLOCKS=1"}, 6s}};
-  for (const auto& [env, longest] : cases) {
-    SCOPED_TRACE(testing::PrintToString(env));
-    const GuestSpec spec = slow_server("spin", env);
-    Server server(spec);
-    server.run_for(100ms);
-    server.ask({"/count"});
-    const VirtualTime began = server.now();
-    EXPECT_EQ(server.upgrade(spec), "");
-    EXPECT_LT(server.outputs_of(OutputKind::kUpgrade).back().at - began, longest);
-    EXPECT_EQ(server.ask({"/count"}).number(), 1);
-  }
-}
-
-TEST(Listening, ARuntimesLooksForRequestsDoNotEndAStart) {
-  GuestSpec spec = slow_server("close", {"STDIN_NEVER_BLOCKS=1"});
-  Server server(spec);
-  server.ask({"/count"});
-  spec.env.emplace_back("COLLECTS_AS_IT_STARTS=3000");
-  EXPECT_THAT(server.upgrade(spec), HasSubstr("as it started"));
-  EXPECT_EQ(server.ask({"/count"}).number(), 2);
-  // It may never rest.
-  spec.env.back() = "COLLECTS_AS_IT_STARTS=1000000";
-  EXPECT_EQ(server.upgrade(spec), "");
 }
 
 TEST(Listening, AnUpgradeCanBeginOrEndIt) {
@@ -567,7 +418,7 @@ TEST(Listening, AServerHasMoreConnectionsTheMoreMemoryItHas) {
     Server leaky(spec);
     leaky.send_many(connections + 5, {"/count"});
     leaky.run_for(10s);
-    EXPECT_EQ(leaky.replies(), test::tested_format() == Format::kThird ? 512 : connections);
+    EXPECT_EQ(leaky.replies(), connections);
     EXPECT_TRUE(leaky.replica().export_state().has_value());
   }
 }
@@ -615,9 +466,7 @@ TEST(Listening, AResultOvertakesTheRequestsThatABlockedServerCannotTake) {
 
 TEST(Listening, ResultsThatNobodyWaitsForAreKeptAndBeforeFormat5OnlyUpToALimit) {
   Server server("keep-alive");
-  const size_t limit = test::tested_format() == Format::kThird
-                           ? SocketTable::kMaxEvents
-                           : ServerLimits::of(server.replica().spec()).calls();
+  const size_t limit = ServerLimits::of(server.replica().spec()).calls();
   for (uint64_t call = 1; call <= limit + 10; ++call) {
     server.ask({"/forget"});
     server.deliver(CallResult{call, {200}});

@@ -31,10 +31,6 @@ TEST(LongWork, IsReportedAtFixedTimesHoweverTheReplicaIsSlicedOrRestored) {
   EXPECT_EQ(notices_of_a_spin(Format::kFifth, 7ms, true), notices);
 }
 
-TEST(LongWork, IsNotReportedToAGatewayThatMayNotKnowOfIt) {
-  EXPECT_THAT(notices_of_a_spin(Format::kFourth, 210ms, false), testing::IsEmpty());
-}
-
 TEST(LongWork, IsNotWhatTheKeyAttacksReceiverDoes) {
   for (const uint32_t mips : {40, 400, 1664}) {
     for (const bool rests : {false, true}) {

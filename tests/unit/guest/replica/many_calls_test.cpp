@@ -23,7 +23,6 @@ Duration least_cpu_time_of(const std::function<void()>& work) {
 }
 
 TEST(ManyCalls, AreListedForANewGatewayInLinearTime) {
-  if (test::tested_format() == Format::kThird) GTEST_SKIP() << "it allows only 256 calls";
   constexpr uint64_t kCalls = 20'000;
   Driver driver("puppet");
   driver.send({"/call/" + std::to_string(kCalls), "http://bank.test/"});
@@ -38,7 +37,6 @@ TEST(ManyCalls, AreListedForANewGatewayInLinearTime) {
 }
 
 TEST(ManyCalls, AreNotHashedForEachHeldSpan) {
-  if (test::tested_format() == Format::kThird) GTEST_SKIP() << "it allows only 256 calls";
   Driver driver("puppet");
   driver.send({.target = "/call/1000",
                .body = "http://bank.test/",

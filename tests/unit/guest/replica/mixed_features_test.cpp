@@ -6,6 +6,8 @@
 #include <set>
 
 #include "common/base/codec.h"
+#include "common/base/sanitizer.h"
+#include "common/model/data_fill.h"
 #include "unit/guest/replica/juggler.h"
 
 namespace tercet::replica::mixed {
@@ -29,11 +31,12 @@ struct Trace {
   std::vector<Digest> hashes;  // Before each action that may not be early.
 };
 
-GuestSpec any_settings(Dice& dice, uint32_t data_mib) {
-  GuestSpec spec = juggler_spec(Format{known_formats().newest});
+GuestSpec any_settings(Dice& dice, Format format, uint32_t data_mib) {
+  GuestSpec spec = juggler_spec(format);
   spec.mips = 1 + dice() % 2;
   spec.data_mib = data_mib;
   spec.key_limit = 3 + dice() % 10;
+  spec.keys_in_memory = {spec.key_limit % 2 * 2};
   spec.restart_on_crash = dice() % 4 != 0;
   spec.calls.value.open_calls = 4 << dice() % 4;
   spec.calls.value.overlap = dice() % 5 != 0;
@@ -44,7 +47,7 @@ GuestSpec any_settings(Dice& dice, uint32_t data_mib) {
 class Author {
  public:
   Author(Dice& dice, const GuestSpec& spec, Reached& reached)
-      : dice_(dice), guest_("juggler", spec), reached_(reached) {}
+      : dice_(dice), guest_("juggler", spec), reached_(reached), format_(spec.format) {}
 
   void add_any() {
     now_ += 1ns * (dice_() % 6 == 0 ? dice_() % 4'000'000'000 : up_to(dice_, 1'000'000'000));
@@ -54,6 +57,7 @@ class Author {
     if (choice == 3) return add_pause();
     if (choice == 4) return add_clocks();
     if (choice == 5) return add_parked();
+    if (choice == 6 && dice_() % 2 == 0) return add_newest_format();
     if (choice < 9 && overlap_ends_ > now_ + 1s) return add_work_at_end_of_overlap();
     choice < 14 ? add([](Driver&) {}) : add_delivery(any_batch());
   }
@@ -88,7 +92,7 @@ class Author {
   }
   void add_upgrade() {
     GuestSpec next =
-        any_settings(dice_, dice_() % 8 == 0 ? 2048 : guest_.replica().spec().data_mib);
+        any_settings(dice_, format_, dice_() % 8 == 0 ? 2048 : guest_.replica().spec().data_mib);
     if (dice_() % 10 == 0) next.env = {"BROKEN=1"};
     const bool force = guest_.replica().lifecycle() == Lifecycle::kHalted || dice_() % 10 == 0;
     add([at = now_, next, force, keeps_running = dice_() % 3 == 0](Driver& guest) {
@@ -110,6 +114,12 @@ class Author {
     const ClockSetting clocks{usual_spec().born + 1ms * (dice_() % 2000)};
     add([at = now_, clocks](Driver& guest) { guest.replica().set_clocks(clocks, at); });
   }
+  void add_newest_format() {
+    const Format newest{known_formats().newest};
+    if (std::exchange(format_, newest) != newest && !guest_.replica().is_settled())
+      reached_.insert("new format amid an upgrade");
+    add([newest](Driver& guest) { guest.replica().raise_format(newest); });
+  }
   void add_work_at_end_of_overlap() {
     now_ = overlap_ends_ - 500ms;
     run();
@@ -124,7 +134,7 @@ class Author {
     return inputs;
   }
   Bytes any_request() {
-    const char* commands[] = {"charge", "charge", "charge", "count",
+    const char* commands[] = {"charge", "charge", "charge", "count", "store",
                               "timer",  "burn",   "poll",   "trap"};
     const std::string command = commands[dice_() % std::size(commands)];
     Sent request{fmt::format("/{}/{}", command, up_to(dice_, command == "timer" ? 9000 : 900'000))};
@@ -133,7 +143,7 @@ class Author {
     return encode(request.input());
   }
   Bytes any_result() {
-    const char* bodies[] = {"trap", "nap", "again", "again", "again"};
+    const char* bodies[] = {"trap", "nap", "again", "again", "again", "bulky", "bulky", "bulky"};
     const uint64_t body = dice_() % 20;
     std::swap(open_calls_[dice_() % open_calls_.size()], open_calls_.back());
     const uint64_t call = open_calls_.back();
@@ -156,10 +166,19 @@ class Author {
   void note(const Output& output) {
     EXPECT_GE(output.at, ran_to_);
     if (output.kind == OutputKind::kLargeBodyNotice) reached_.insert("large body");
+    if (output.kind == OutputKind::kFill &&
+        decode<GuestFill>(output.payload).value().wait == GuestWait::kRoom)
+      reached_.insert("waiting commit");
     if (output.kind == OutputKind::kHalt) reached_.insert("halt");
     if (output.kind == OutputKind::kCall) {
       open_calls_.push_back(output.id);
       if (output.payload.view().find("merchant") != ByteView::npos) reached_.insert("webhook");
+      if (output.payload.view().find("vault") != ByteView::npos) reached_.insert("stored call");
+    }
+    if (const auto reply = decode<Reply>(output.payload);
+        output.kind == OutputKind::kReply && reply->response.headers.starts_with("Awaited")) {
+      if (reply->response.status == 200) reached_.insert("awaited booking");
+      if (reply->response.status == 202) reached_.insert("end of an awaiting request");
     }
     if (output.kind != OutputKind::kUpgrade) return;
     Decoder payload(output.payload.view());
@@ -170,6 +189,7 @@ class Author {
   Dice& dice_;
   Driver guest_;
   Reached& reached_;
+  Format format_;
   VirtualTime now_, ran_to_, overlap_ends_;
   Index last_batch_ = 0;
   std::vector<uint64_t> open_calls_;
@@ -205,6 +225,7 @@ class ErraticHost {
   void expect_continuation_to_go_on() {
     const Digest hash = guest_.snapshot();
     const auto copy = guest_.rebuild(guest_.deltas(), hash).value();
+    copy->raise_format(Format{known_formats().newest});  // As the successor has.
     Driver successor = guest_.successor();
     successor.restore();
     // What waits would race with the results, and an upgrade would have ended without them.
@@ -212,8 +233,9 @@ class ErraticHost {
       EXPECT_EQ(final_count(successor.replica(), {}), final_count(*copy, horizon_));
     }
     const auto source = guest_.rebuild(guest_.deltas(), hash).value();
-    if (source->is_settled())
-      Driver("juggler", continued(source->spec()), source->export_state().value()).run_for(1s);
+    GuestSpec spec = continued(source->spec());
+    spec.format = Format{known_formats().newest};
+    if (source->is_settled()) Driver("juggler", spec, source->export_state().value()).run_for(1s);
   }
 
   // Of charges, once the open calls have succeeded. Empty if the guest has halted.
@@ -238,13 +260,19 @@ class ErraticHost {
   Trace trace_;
 };
 
-TEST(MixedFeatures, GiveTheSameBitsOnEveryHost) {
+// Under a sanitizer the logs take ten minutes, so several shards share them.
+constexpr int kPartsOfTheLogs = kIsSanitized ? 6 : 1;
+using MixedFeatures = testing::TestWithParam<int>;
+INSTANTIATE_TEST_SUITE_P(, MixedFeatures, testing::Range(0, kPartsOfTheLogs));
+
+TEST_P(MixedFeatures, GiveTheSameBitsOnEveryHost) {
   const char* asked = std::getenv("TERCET_TEST_LOGS");
   Reached reached;
-  for (int seed = 0; seed < (asked ? std::stoi(asked) : 60); ++seed) {
+  for (int seed = GetParam(); seed < (asked ? std::stoi(asked) : 60); seed += kPartsOfTheLogs) {
     SCOPED_TRACE(fmt::format("log {}", seed));
     Dice dice(seed);
-    const GuestSpec spec = any_settings(dice, 4);
+    const GuestSpec spec =
+        any_settings(dice, seed % 2 == 0 ? Format::kFifth : Format::kSixth, 2 + seed % 3);
     Author author(dice, spec, reached);
     for (int step = 0; step < 100; ++step) author.add_any();
     author.finish();
@@ -252,9 +280,12 @@ TEST(MixedFeatures, GiveTheSameBitsOnEveryHost) {
     EXPECT_TRUE(author.trace.outputs == erratic.outputs);
     EXPECT_TRUE(author.trace.hashes == erratic.hashes);
   }
-  EXPECT_THAT(reached, testing::UnorderedElementsAre("brake", "halt", "held clock", "large body",
-                                                     "ledger on disk", "limit of an overlap",
-                                                     "parking", "undone crash", "webhook"));
+  if (kPartsOfTheLogs > 1) return;
+  EXPECT_THAT(reached, testing::UnorderedElementsAre(
+                           "brake", "halt", "held clock", "large body", "ledger on disk",
+                           "limit of an overlap", "parking", "undone crash", "webhook",
+                           "stored call", "awaited booking", "end of an awaiting request",
+                           "new format amid an upgrade", "waiting commit"));
 }
 
 }  // namespace

@@ -35,7 +35,6 @@ TEST_F(RaisedQuota, StillBoundsFilesThatOverfillItInWholeExtents) {
 TEST_F(RaisedQuota, ThatFormat4HasLetFilesOutgrowStillOpens) {
   ASSERT_EQ(raise_and_fill(Format::kFourth), 20'000);
   books.restore();
-  books.replica().raise_format(Format::kFifth);
   EXPECT_EQ(books.ask({"/wipe/2", "10"}).status, 500);
   EXPECT_EQ(books.upgrade(with_quota(1100, Format::kFifth)), "");
   EXPECT_THAT(books.upgrade(with_quota(1099, Format::kFifth), /*force=*/true),

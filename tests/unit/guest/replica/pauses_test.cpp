@@ -1,4 +1,5 @@
 // A pause of the cluster uses up no timer of a calling guest, and its backlog fails nothing.
+#include "common/exchange/long_work.h"
 #include "guest/work/open_calls.h"
 #include "guest/work/open_requests.h"
 #include "guest/work/request_brake.h"
@@ -9,7 +10,6 @@ namespace {
 
 GuestSpec spec_for_pauses(std::vector<std::string> env = {}) {
   GuestSpec spec = usual_spec(std::move(env));
-  spec.format = Format::kFourth;
   spec.calls.value.open_calls = 1024;
   return spec;
 }
@@ -41,7 +41,25 @@ TEST(HeldClock, StandsOnlyWhileACallIsOpenAndNeverCatchesUp) {
             1ms);
 }
 
-TEST(HeldClock, DoesNotStandForAWebhookUnlessFormat4Did) {
+TEST(HeldClock, GoesOnForAProgramThatSpinsOnItOnceEveryResultHasCome) {
+  GuestSpec spec = spec_for_pauses();
+  if (!format_rules::awaits_rest(spec.format)) GTEST_SKIP();
+  spec.mips = 10;
+  Driver driver("puppet", spec);
+  driver.ask({"/call/2", "http://a/"});
+  const InputId spin = driver.send({"/watch/10000000"});
+  driver.replica().hold({driver.now(), driver.now() + 1min});
+  driver.run_for(200ms);
+  driver.deliver(CallResult{1, {200}});
+  driver.run_for(200ms);
+  driver.restore();
+  EXPECT_FALSE(driver.reply_to(spin));
+  driver.deliver(CallResult{2, {200}});
+  driver.run_for(LongWork::kLongestGap + 11ms);
+  EXPECT_TRUE(driver.reply_to(spin));
+}
+
+TEST(HeldClock, DoesNotStandForAWebhook) {
   for (const Format format : {Format::kFourth, Format::kFifth}) {
     GuestSpec spec = spec_for_pauses();
     spec.format = format;
@@ -56,7 +74,7 @@ TEST(HeldClock, DoesNotStandForAWebhookUnlessFormat4Did) {
     driver.ask({"/hook"});
     driver.run_for(10ms);
     ASSERT_EQ(driver.outputs_of(OutputKind::kCall).size(), 1);
-    EXPECT_EQ(wakes_while_held(), format == Format::kFifth);
+    EXPECT_TRUE(wakes_while_held());
     driver.ask({"/chain", "1"});
     EXPECT_FALSE(wakes_while_held());
   }
@@ -152,15 +170,6 @@ TEST(HeldClock, LetsACrashBeUndoneBeforeInAndAfterASpan) {
     EXPECT_EQ(driver.ask({"/trap"}).status, 500);
     EXPECT_EQ(driver.ask({"/count"}).number(), stamp + 1);
   }
-}
-
-TEST(HeldClock, IsIgnoredInTheThirdFormat) {
-  GuestSpec spec = usual_spec();
-  spec.format = Format::kThird;
-  Driver driver("puppet", spec);
-  driver.ask({"/call", "http://a/"});
-  run_held(driver, 1s);
-  EXPECT_EQ(milliseconds_stood(driver), 0);
 }
 
 // Answers each call `latency` after it sees it, until no more come.

@@ -1,4 +1,4 @@
-// Holds the payments guest to docs/payments.md.
+// Holds the payments guest to guests/payments/README.md.
 #include <nlohmann/json.hpp>
 #include <random>
 

@@ -76,6 +76,10 @@ static int64_t obey(const tercet_event* event, const char* command, int64_t numb
   ON("random") return getentropy(&result, sizeof result), result;
   ON("ponder") return burn(number), getentropy(&result, sizeof result), result;
   ON("burn") return burn(number), tercet_now() - start;
+  ON("watch") {
+    while (tercet_now() - start < number) continue;
+    return tercet_now() - start;
+  }
   ON("stamp") return burn(number), count = tercet_now();
   ON("wary") {
     burn(number);

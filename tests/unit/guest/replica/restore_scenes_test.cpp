@@ -31,7 +31,8 @@ RestoreScene many_orders(const char* name, const char* env, int count, int gap_m
 
 std::vector<RestoreScene> restore_scenes() {
   const Sent a = plan("2000 A"), job = plan("0 J"), health{"/health"}, swap{"/swap", "L"};
-  const Sent after_the_restore = plan("3602000 A");
+  // The original lives for 5 s. With a call open, its clock then stands until the restore.
+  const Sent after_the_restore = plan("5100 A");
   const std::vector<Sent> out_of_order = {plan("3000 B"), a, plan("4000 C")};
   const std::vector<Sent> queue = {{"/", "A"}, {"/", "A"}, {"/", "B"}, {"/", "L"}};
   return {
@@ -121,7 +122,7 @@ class RestoreScenes : public testing::TestWithParam<RestoreScene> {
   static Driver start(int keys, RestoredAs restored_as, ByteView state = {}) {
     GuestSpec spec = usual_spec(absl::StrSplit(GetParam().env, ' ', absl::SkipEmpty()));
     if (keys != 0) spec.env.insert(spec.env.end(), {fmt::format("KEYS={}", keys), "OWN_KEYS=1"});
-    spec.format = Format::kFourth;
+    spec.format = test::tested_format();
     spec.allowed_calls = {"http://issuer.test"};
     spec.archive.value.restored_as = restored_as;
     if (!state.empty()) {

@@ -19,12 +19,6 @@ TEST(Snapshot, CostsWhatChangedAndNotWhatTheGuestHolds) {
   };
   // The core has the process as it is, and as it was at its savepoint. Each has its cache model,
   // which also has a bit for each page that was ever touched.
-  if (usual_spec().format == Format::kThird) {
-    constexpr size_t kFullCacheModel = 10'000;
-    EXPECT_LT(core_size_holding(8), 2 * (2000 + kFullCacheModel));
-    EXPECT_LT(core_size_holding(8), core_size_holding(2) + 2 * 1000);
-    return;
-  }
   const auto size_beside_the_model = [&](size_t mebibytes) {
     constexpr size_t kBytesPerPage = 24, kMostPages = 1024;
     return core_size_holding(mebibytes) -

@@ -14,7 +14,6 @@ constexpr UpgradeTerms kAtLook{.discards_memory = true, .done_at = DoneAt::kLook
 // Slow, so that its seconds are soon over.
 GuestSpec spec_with(Env env) {
   GuestSpec spec = usual_spec(std::move(env));
-  spec.format = Format::kFourth;
   spec.mips = 10;
   return spec;
 }
@@ -114,7 +113,7 @@ TEST(UpgradeSteps, ASaveThatCallsAfterAPollNeedsDoneAtExit) {
   const GuestSpec spec = server_with("poll", {"PAYS_AFTER_SAVING=1"});
   Driver server = counting("server", spec);
   EXPECT_THAT(server.upgrade(spec), HasSubstr("--done-at exit"));
-  server.set_terms({.done_at = DoneAt::kExit});
+  server.set_terms({.discards_memory = true, .done_at = DoneAt::kExit});
   EXPECT_EQ(server.upgrade(spec), "");
   EXPECT_EQ(calls_of(server), 10);
 }
@@ -282,12 +281,9 @@ TEST(UnsavedMemory, GoesOnlyIfItsTenantSaysSo) {
   EXPECT_EQ(driver.upgrade(next, /*force=*/true), "");
 }
 
-TEST(UnsavedMemory, NeedsNoLeaveOnceTheGuestSavesOrStores) {
+TEST(UnsavedMemory, NeedsNoLeaveOnceTheGuestSaves) {
   const GuestSpec next = spec_with({"V=2"});
   EXPECT_EQ(counting("puppet", spec_with({"SAVE="}), {}).upgrade(next), "");
-  Driver storing = counting("puppet", spec_with({}), {});
-  storing.ask({"/append/1"});
-  EXPECT_EQ(storing.upgrade(next), "");
 }
 
 TEST(UnsavedMemory, IsGuardedThoughTheGuestHasAnEmptyFile) {
@@ -300,7 +296,6 @@ TEST(UnsavedMemory, IsGuardedAfterARestoreAndInAGuestOfAnEarlierFormat) {
   GuestSpec old = spec_with({});
   old.format = Format::kThird;
   Driver raised = counting("puppet", old, {});
-  raised.replica().raise_format(Format::kFourth);
   Driver restored("puppet", spec_with({}), raised.back_up());
   for (Driver* driver : {&raised, &restored}) {
     driver->set_terms({});

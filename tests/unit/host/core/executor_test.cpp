@@ -32,7 +32,7 @@ std::unique_ptr<replica::Replica> replica_of(std::string_view body, const GuestS
   const Bytes module = wasm::kit::assemble(fmt::format(
       R"((import "tercet" "wait" (func $wait (param i64) (result i32)))
          (memory (export "memory") 256)
-         (func (export "_start") {} (drop (call $wait (i64.const -1)))))",
+         (func (export "_start") (local i32 i32) {} (drop (call $wait (i64.const -1)))))",
       body));
   return replica::Replica::start(replica::load_program(module).value(), spec).value();
 }
@@ -206,6 +206,34 @@ TEST(Executor, SaysWhenAReplayWouldBeLongUntilTheNextSnapshot) {
   EXPECT_FALSE(is_long_after(200ms, {}));
   EXPECT_TRUE(is_long_after(250ms, {protocol::Mark{{}, VirtualTime(200ms), true}}));
   EXPECT_FALSE(is_long_after(251ms, {protocol::Mark{{}, VirtualTime(250ms)}}));
+}
+
+TEST(Executor, TellsTheSizeOfItsFirstSnapshotBeforeAnyCheckpoint) {
+  Executor executor = executor_of(kFillMemory, kInstantMachine);
+  EXPECT_GE(play(executor, {.horizon = VirtualTime(1s)}).last.outcome.demand.snapshot_pages, 4096u);
+}
+
+TEST(Executor, CountsWhatAReplayFromGenesisWouldHash) {
+  const auto is_long_after = [](int checkpoints, Executor::Start start) {
+    Executor executor(replica_of(R"(
+        (loop (loop (i32.store (local.get 0) (local.get 1))
+                    (br_if 0 (local.tee 0 (i32.and (i32.add (local.get 0) (i32.const 4096))
+                                                   (i32.const 0xffffff)))))
+              (local.set 1 (i32.add (local.get 1) (i32.const 1)))
+              (drop (call $wait (i64.const 1000000000)))
+              (br 0)))"),
+                      std::make_unique<SteadyStopwatch>(kInstantMachine), Executor::kPagesAtOnce,
+                      start);
+    bool is_long = false;
+    for (VirtualTime time(500ms); checkpoints-- > 0; time += 1s) {
+      play(executor, {.actions = {protocol::Mark{{}, time, true}}, .horizon = time});
+      is_long = play(executor, {.horizon = time}).last.outcome.demand.replay_is_long;
+    }
+    return is_long;
+  };
+  EXPECT_FALSE(is_long_after(8, Executor::Start::kFromGenesis));
+  EXPECT_TRUE(is_long_after(16, Executor::Start::kFromGenesis));
+  EXPECT_FALSE(is_long_after(16, Executor::Start::kFromSnapshot));
 }
 
 TEST(Executor, SpreadsRereadingOverSlicesAndStillFindsAFlippedBit) {

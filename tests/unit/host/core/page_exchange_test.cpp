@@ -63,7 +63,7 @@ class PageExchange : public testing::Test {
     program = replica::load_program(module).value();
   }
 
-  std::unique_ptr<storage::SnapshotFile> store(Format format = Format::kThird) {
+  std::unique_ptr<storage::SnapshotFile> store(Format format = kOldestFormat) {
     const auto original = replica::Replica::start(program, spec).value();
     std::vector<Output> outputs;
     original->run(VirtualTime(10ms), UINT64_MAX, outputs);
@@ -176,7 +176,7 @@ TEST_F(PageExchange, EachSeatMayHaveOnlyAPart) {
 }
 
 TEST_F(PageExchange, ASoundFileOfAnyFormatIsNotDoubtedAfterARestart) {
-  for (const Format format : {Format::kThird, Format::kFourth}) {
+  for (const Format format : {kOldestFormat, Format{known_formats().newest}}) {
     disk.restore({});
     store(format);
     restart();

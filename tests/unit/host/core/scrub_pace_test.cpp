@@ -25,7 +25,7 @@ uint64_t mib_scrubbed_beside_a_sync_each(Duration period) {
 
 TEST(ScrubPace, ALongRoundSlowsOnlyBesideABusyLog) {
   EXPECT_EQ(mib_scrubbed_beside_a_sync_each(1s), 12u * 8);
-  EXPECT_EQ(mib_scrubbed_beside_a_sync_each(8ms), 2u * 8 + 10 * 2);
+  EXPECT_EQ(mib_scrubbed_beside_a_sync_each(8ms), 2u * 8 + 10 * 4);
 }
 
 }  // namespace

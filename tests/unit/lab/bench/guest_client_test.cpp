@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "lab/load/http2_pool.h"
+#include "platform/http/http2_pool.h"
 #include "platform/http/server.h"
 #include "platform/net/acceptor.h"
 #include "support/loop_test.h"
@@ -100,6 +100,27 @@ TEST_F(GuestClientTest, ABacklogDoesNotMultiplyTheLoadAndIsAllAnsweredOnceThereI
             RetryBudget::kBurst + 1 + (loop.now() - began) / RetryBudget::kFreeEvery);
   status = 200;
   EXPECT_TRUE(eventually([&] { return answered == kBacklog; }));
+}
+
+TEST_F(GuestClientTest, ItStaysWithAGatewayThatRefusesSomeRequestsAndAnswersOthers) {
+  int refusals = 0, detours = 0;
+  const auto busy = *http::Server::listen(
+      loop, test::kAnyPort, {}, [&](const Request& request, const http::Responder& responder) {
+        const bool refuses = request.target.ends_with("/dear");
+        refusals += refuses;
+        responder.send({.status = uint16_t(refuses ? 503 : 200)});
+      });
+  const auto other = *http::Server::listen(
+      loop, test::kAnyPort, {}, [&](const Request&, const http::Responder&) { ++detours; });
+  Gateways gateways;
+  gateways.set({"http://" + other->address()});
+  GuestClient client(loop, "http://" + busy->address() + "/g/shop", gateways,
+                     {.http = {.connections = 1}, .try_timeout = 60s, .patience = 600s});
+  for (const char* path : {"/dear", "/cheap"})
+    client.call(std::make_shared<const Message>(Message{.path = path}), [](auto&&...) {});
+
+  ASSERT_TRUE(eventually([&] { return refusals > 5 || detours > 0; }));
+  EXPECT_EQ(detours, 0);
 }
 
 TEST_F(GuestClientTest, AGuestWhoseRepliesAllOutlastTheTimeoutIsHeardInTheEnd) {

@@ -24,6 +24,7 @@ class Bench : public testing::Test {
     std::optional<LoadStream::Outcome> outcome;
     stream.finish([&](LoadStream::Outcome finished) { outcome = std::move(finished); });
     EXPECT_TRUE(loop_.run_until([&] { return outcome.has_value(); }, 60s));
+    latency_ = outcome.value().figures.latency;
     return outcome.value().figures.counts;
   }
 
@@ -37,6 +38,7 @@ class Bench : public testing::Test {
     EXPECT_EQ(counts.verified + counts.refused, counts.sent + 1);
   }
 
+  load::Histogram latency_;  // Of the last load.
   net::EventLoop loop_;
   bench::BenchRun run_;
   load::Gateways gateways_;
@@ -49,6 +51,12 @@ TEST_F(Bench, AcceptsARightGuest) {
   expect_all_right(counts);
   EXPECT_GT(counts.duplicates, 0);
   EXPECT_GT(counts.acknowledged, 0);
+}
+
+TEST_F(Bench, CountsTheWaitOfRequestsThatAreGathered) {
+  run_.gather = 40ms;
+  expect_all_right(load(Defect::kNone));
+  EXPECT_GT(latency_.quantile(0.75), 15ms);
 }
 
 TEST_F(Bench, RepeatsWithTheSameKeyWhenTheOutcomeIsUnknown) {

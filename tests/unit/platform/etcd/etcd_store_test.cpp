@@ -146,6 +146,22 @@ TEST_F(EtcdStoreTest, AWatchFromACompactedRevisionBreaks) {
   EXPECT_THAT(watcher.seen, IsEmpty());
 }
 
+TEST_F(EtcdStoreTest, AWatchMissesNoDeletionAtTheCompactedRevision) {
+  start(1);
+  const Store::Revision before = put("k", "1");
+  const Store::Revision deleted = put("k", std::nullopt);
+  const std::string request = fmt::format(R"({{"revision":{},"physical":true}})", deleted);
+  ASSERT_EQ(http::fetch({"POST", cluster->endpoints[0] + "/v3/kv/compaction", {}, request}, 30s)
+                .value()
+                .status,
+            200);
+  put("k2", "2");
+  const Watcher watcher(*store, "k", before);
+  ASSERT_TRUE(eventually([&] { return watcher.breaks > 0 || !watcher.seen.empty(); }));
+  EXPECT_TRUE(watcher.breaks > 0 || watcher.seen.front() == fmt::format("k-@{}", deleted))
+      << "it went on with " << watcher.seen.front();
+}
+
 TEST_F(EtcdStoreTest, AWatchBreaksWhenItsMemberIsCutOffPausedOrKilled) {
   start(1);
   const std::unique_ptr<Store> impatient = open(cluster->endpoints, 1s);

@@ -1,9 +1,9 @@
 #include <deque>
 
-#include "lab/load/http2_pool.h"
 #include "platform/http/client.h"
 #include "platform/http/connection.h"
 #include "platform/http/frame_allowance.h"
+#include "platform/http/http2_pool.h"
 #include "platform/http/server.h"
 #include "support/http2_frames.h"
 #include "support/loop_test.h"
@@ -117,6 +117,39 @@ TEST_F(Http2Test, ThePrefaceIsRecognisedHoweverItIsCutUp) {
     EXPECT_TRUE(eventually([&] { return peer.has_heard(" /now|"); }));
   }
   EXPECT_EQ(server->counters().connections, 2u);
+}
+
+// A request may lie in what was read, or in a buffer that others have had, only while that lasts.
+TEST_F(Http2Test, RequestsKeepTheirOwnBytesHoweverTheyAreMixedAndCut) {
+  serve();
+  const auto body_of = [](uint32_t stream) {
+    return Bytes(10 * stream, static_cast<char>('a' + stream));
+  };
+  Bytes heads, starts, ends;
+  for (uint32_t stream = 1; stream < 20; stream += 2) {
+    const Bytes fields =
+        pack_request("POST", fmt::format("/{}", stream)) + pack("n", body_of(stream));
+    heads += Frame{Frame::kHeaders, Frame::kEndHeaders, stream, fields}.print();
+    const size_t first = stream % 3 * 4;
+    if (first > 0)
+      starts += Frame{Frame::kData, 0, stream, body_of(stream).substr(0, first)}.print();
+    ends.insert(
+        0, Frame{Frame::kData, Frame::kEndStream, stream, body_of(stream).substr(first)}.print());
+  }
+  const Bytes frames = heads + starts + ends;
+  for (const size_t piece :
+       {size_t{13}, size_t{100}, heads.size() + starts.size(), frames.size()}) {
+    RawPeer& peer = raw({});
+    for (size_t at = 0; at < frames.size(); at += piece) {
+      peer.stream->write(frames.substr(at, piece));
+      ASSERT_EQ(await(send("POST", "/now", "N: other\r\n", Bytes(3000, '!'))).status, 200);
+    }
+    for (uint32_t stream = 1; stream < 20; stream += 2) {
+      EXPECT_EQ(await_frame(peer, Frame::kData, stream).payload,
+                fmt::format("<POST /{0}|host: a\r\nn: {1}\r\n|{1}>", stream, body_of(stream)));
+    }
+  }
+  EXPECT_TRUE(eventually([&] { return server->counters().buffered_bytes == 0; }));
 }
 
 TEST_F(Http2Test, ASlowReplyHoldsUpNoOther) {

@@ -5,9 +5,9 @@
 #include <thread>
 
 #include "platform/http/client.h"
-#include "platform/http/content_coding.h"
 #include "platform/http/parser.h"
 #include "platform/net/acceptor.h"
+#include "platform/partners/content_coding.h"
 #include "platform/streams/address_race.h"
 #include "platform/streams/tcp_stream.h"
 #include "support/loop_test.h"

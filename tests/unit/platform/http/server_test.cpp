@@ -261,6 +261,8 @@ TEST_F(ServerTest, BadRequestsAreToldWhatIsWrongAfterTheGoodOnesAreAnswered) {
       {"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n6\r\n123456\r\n6\r\n123456", "413"},
       {"GET /" + Bytes(100, 'x'), "414"},
       {"GET / HTTP/1.1\r\nA: " + Bytes(100, 'x'), "431"},
+      {"POST / HTTP/1.1\r\nTransfer-Encoding: gzip, chunked\r\n\r\n0\r\n\r\n", "501"},
+      {"POST / HTTP/1.1\r\nTransfer-Encoding: br\r\nTransfer-Encoding: chunked\r\n\r\n", "501"},
       {"GET / HTTP/2.0\r\n\r\n", "505"},
       {"GET / HTTP/3.0\r\n\r\n", "505"},
   };

@@ -5,6 +5,7 @@
 
 #include "platform/http/server.h"
 #include "platform/net/tcp_network.h"
+#include "platform/streams/tls_stream.h"
 #include "platform/tls/credentials.h"
 #include "platform/tls/openssl.h"
 #include "support/loop_test.h"
@@ -63,10 +64,13 @@ class TlsLimits : public test::LoopTest {
     server = *Server::listen(
         loop, test::kAnyPort,
         {.limits = limits, .tls = *net::Tls::for_server({{}, own.certificate, own.key})},
-        [](const Request&, const Responder& back) { back.send({.status = 200, .body = "done"}); });
+        [this](const Request&, const Responder& back) {
+          back.send({.status = 200, .body = reply});
+        });
   }
-  HandClient& shake_hands() {
+  HandClient& shake_hands(const std::function<void(SSL*)>& prepare = nullptr) {
     HandClient& client = clients.emplace_back(loop, server->address());
+    if (prepare) prepare(client.ssl.get());
     EXPECT_TRUE(eventually([&] {
       client.line.stream->write(client.step());
       return SSL_is_init_finished(client.ssl.get());
@@ -90,18 +94,32 @@ class TlsLimits : public test::LoopTest {
 
   const test::TemporaryFolder folder;
   const net::TlsFiles own = *net::issue_certificate(folder.path(), "own", {"127.0.0.1"});
+  Bytes reply = "done";
   std::unique_ptr<Server> server;
   std::deque<HandClient> clients;
 };
 
-TEST_F(TlsLimits, AClientThatKeepsAskingForNewKeysAndNothingElseIsClosed) {
+// The parameter is the one cipher that the client offers, which decides who opens its records.
+class TlsRecords : public TlsLimits, public testing::WithParamInterface<const char*> {
+ protected:
+  HandClient& shake_hands(uint8_t longest_record = TLSEXT_max_fragment_length_DISABLED) {
+    return TlsLimits::shake_hands([&](SSL* session) {
+      EXPECT_TRUE(SSL_set_ciphersuites(session, GetParam()));
+      EXPECT_TRUE(SSL_set_tlsext_max_fragment_length(session, longest_record));
+    });
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Ciphers, TlsRecords,
+                         testing::Values("TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384"));
+
+TEST_P(TlsRecords, AClientThatKeepsAskingForNewKeysAndNothingElseIsClosed) {
   serve();
   HandClient& client = shake_hands();
   for (int asked = 0; asked < 1000; ++asked) client.line.stream->write(client.ask_for_new_key());
   EXPECT_TRUE(soon([&] { return client.line.closed; }));
 }
 
-TEST_F(TlsLimits, SoIsOneThatKeepsChangingItsOwnKey) {
+TEST_P(TlsRecords, SoIsOneThatKeepsChangingItsOwnKey) {
   serve();
   HandClient& client = shake_hands();
   for (int changed = 0; changed < 5000; ++changed) {
@@ -110,13 +128,45 @@ TEST_F(TlsLimits, SoIsOneThatKeepsChangingItsOwnKey) {
   EXPECT_TRUE(soon([&] { return client.line.closed; }));
 }
 
-TEST_F(TlsLimits, AClientMayAskForANewKeyWithEveryRequest) {
+TEST_P(TlsRecords, AClientMayAskForANewKeyWithEveryRequest) {
   serve();
   HandClient& client = shake_hands();
   for (int asked = 0; asked < 200; ++asked) {
     client.line.stream->write(client.ask_for_new_key());
     ASSERT_TRUE(is_served(client));
   }
+}
+
+TEST_P(TlsRecords, AClientThatAsksForANewKeyGetsOneAheadOfItsReply) {
+  serve();
+  HandClient& client = shake_hands();
+  int new_keys = 0;
+  SSL_set_msg_callback_arg(client.ssl.get(), &new_keys);
+  SSL_set_msg_callback(client.ssl.get(), [](int is_sent, int, int type, const void* message, size_t,
+                                            SSL*, void* count) {
+    *static_cast<int*>(count) += !is_sent && type == SSL3_RT_HANDSHAKE &&
+                                 *static_cast<const uint8_t*>(message) == SSL3_MT_KEY_UPDATE;
+  });
+  client.line.stream->write(client.ask_for_new_key(SSL_KEY_UPDATE_NOT_REQUESTED));
+  ASSERT_TRUE(is_served(client));
+  EXPECT_EQ(new_keys, 0);
+  client.line.stream->write(client.ask_for_new_key());
+  ASSERT_TRUE(is_served(client));
+  ASSERT_TRUE(is_served(client));
+  EXPECT_EQ(new_keys, 1);
+}
+
+TEST_P(TlsRecords, AClientThatAsksForShortRecordsGetsThem) {
+  reply = Bytes(3000, 'x') + "done";
+  serve();
+  EXPECT_TRUE(is_served(shake_hands(TLSEXT_max_fragment_length_512)));
+}
+
+TEST_P(TlsRecords, AClientMayPadItsRecords) {
+  serve();
+  HandClient& client = shake_hands();
+  ASSERT_TRUE(SSL_set_block_padding(client.ssl.get(), 16 << 10));
+  EXPECT_TRUE(is_served(client));
 }
 
 TEST_F(TlsLimits, AHelloThatClaimsToBeHugeIsRefusedHoweverItIsCutUp) {
@@ -183,7 +233,7 @@ TEST_F(TlsLimits, HandshakesThatAreLeftHalfDoneCountAsBuffered) {
   EXPECT_TRUE(is_served(shake_hands()));
 }
 
-TEST_F(TlsLimits, ARecordThatHasComeInPartCountsAsBuffered) {
+TEST_P(TlsRecords, ARecordThatHasComeInPartCountsAsBuffered) {
   serve();
   HandClient& client = shake_hands();
   ASSERT_TRUE(is_served(client));
@@ -194,6 +244,37 @@ TEST_F(TlsLimits, ARecordThatHasComeInPartCountsAsBuffered) {
   client.line.stream->write(record.substr(5));
   EXPECT_TRUE(is_answered(client));
   EXPECT_EQ(server->counters().buffered_bytes, 0u);
+}
+
+TEST_F(TlsLimits, AClientGetsTheCheapestCipherThatItsProcessorSuits) {
+  serve();
+  const auto chosen_from = [&](const char* offered) {
+    const HandClient& client =
+        shake_hands([&](SSL* session) { EXPECT_TRUE(SSL_set_ciphersuites(session, offered)); });
+    return Bytes(SSL_get_cipher_name(client.ssl.get()));
+  };
+  EXPECT_EQ(chosen_from("TLS_AES_256_GCM_SHA384:TLS_AES_128_GCM_SHA256"), "TLS_AES_128_GCM_SHA256");
+  EXPECT_EQ(chosen_from("TLS_CHACHA20_POLY1305_SHA256:TLS_AES_128_GCM_SHA256"),
+            "TLS_CHACHA20_POLY1305_SHA256");
+}
+
+TEST_F(TlsLimits, AStrangerCannotAskForADearKeyExchange) {
+  serve();
+  HandClient client(loop, server->address());
+  ASSERT_EQ(SSL_set1_groups_list(client.ssl.get(), "ffdhe8192"), 1);
+  ASSERT_EQ(SSL_set_min_proto_version(client.ssl.get(), TLS1_3_VERSION), 1);
+  client.line.stream->write(client.step());
+  ASSERT_TRUE(eventually([&] { return client.line.closed; }));
+  EXPECT_LT(client.line.heard.size(), 100u);  // Only an alert.
+}
+
+TEST_F(TlsLimits, OurOwnClientsAskForTheCheapestKeyExchangeWhateverTheSystemPrefers) {
+  serve();
+  const std::shared_ptr<net::Tls> tls = *net::Tls::for_client({});
+  const RawPeer peer(net::secure_as_client(
+      loop, net::dial(loop, *net::parse_address(server->address())), *tls, "localhost"));
+  ASSERT_TRUE(eventually([&] { return peer.closed; }));  // It does not trust the certificate.
+  EXPECT_EQ(SSL_get_negotiated_group(peer.stream->tls_session()), NID_X25519);
 }
 
 }  // namespace

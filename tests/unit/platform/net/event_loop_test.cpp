@@ -193,7 +193,7 @@ TEST_F(EventLoopTest, ALongSyncAndLongGuestsComeToRunAtTheSameTime) {
   std::atomic<bool> has_overlapped = false;
   const Task work = [&] {
     if (++running == 2) has_overlapped = true;
-    std::this_thread::sleep_for(500us);
+    std::this_thread::sleep_for(1500us);
     --running;
   };
   int unfinished = 1, rounds = 0;

@@ -20,7 +20,20 @@ class HandshakeQueueTest : public test::LoopTest {
     for (size_t number = 0; number < count; ++number) queue->begin(step(number));
   }
 
-  std::shared_ptr<HandshakeQueue> queue = std::make_shared<HandshakeQueue>(loop);
+  // It dials in a crowd, and gives up on some.
+  void storm_from(ClientSource source) {
+    for (int each = 0; each < HandshakeQueue::kMostCredit; ++each) queue->begin(step(0), source);
+    for (int each = 0; each < HandshakeQueue::kFailuresOfQuitter; ++each)
+      queue->note_end(false, source);
+    for (int each = 0; each < 100; ++each) queue->begin(step(0), source);
+  }
+
+  static constexpr ClientSource kStorm{1};
+  static constexpr ClientSource kCalm{2};
+  const std::shared_ptr<HandshakeCounters> counters = std::make_shared<HandshakeCounters>();
+  std::set<ClientSource> shut_out;
+  std::shared_ptr<HandshakeQueue> queue = std::make_shared<HandshakeQueue>(
+      loop, nullptr, counters, [this](const auto& sources) { shut_out = sources; });
   std::vector<std::shared_ptr<char>> owners;
   std::vector<size_t> done, turned_away;
 };
@@ -59,6 +72,37 @@ TEST_F(HandshakeQueueTest, AStormFromOneSourceTurnsNoOtherAway) {
   begin_many(2 * HandshakeQueue::kMaxWaiting);
   ASSERT_TRUE(eventually([&] { return std::ranges::count(done, kOther) > 0; }));
   EXPECT_THAT(turned_away, Not(Contains(kOther)));
+}
+
+TEST_F(HandshakeQueueTest, ACrowdThatDoesNotGiveUpIsNeverShutOut) {
+  begin_many(HandshakeQueue::kMaxWaiting);
+  EXPECT_TRUE(shut_out.empty());
+}
+
+TEST_F(HandshakeQueueTest, OnlyASourceThatKeepsGivingUpIsShutOutUntilHandshakesHaveEarnedMore) {
+  storm_from(kStorm);
+  queue->note_end(false, kCalm);
+  queue->begin(step(0), kCalm);
+  EXPECT_EQ(shut_out, std::set{kStorm});
+  ASSERT_TRUE(eventually([&] { return shut_out.empty(); }));
+  EXPECT_GE(done.size(), 80u / HandshakeQueue::kAdmittedForEachHandshake);
+}
+
+TEST_F(HandshakeQueueTest, NobodyIsShutOutOnceAllThatWaitedHaveGone) {
+  storm_from(kStorm);
+  ASSERT_FALSE(shut_out.empty());
+  owners.clear();
+  ASSERT_TRUE(eventually([&] { return shut_out.empty(); }));
+  EXPECT_EQ(counters->waiting, 0u);
+}
+
+TEST_F(HandshakeQueueTest, ASourceThatKeepsGivingUpGoesBehindAnyOther) {
+  constexpr size_t kOthers = 400;
+  storm_from(kStorm);
+  for (size_t each = 0; each < kOthers; ++each) queue->begin(step(1), kCalm);
+  ASSERT_TRUE(eventually([&] { return std::ranges::count(done, 1) == kOthers; }));
+  const auto last = std::ranges::find(done.rbegin(), done.rend(), 1);
+  EXPECT_LT(std::count(last, done.rend(), 0), 100);
 }
 
 }  // namespace

@@ -1,8 +1,11 @@
 #include "platform/tls/record_layer.h"
 
+#include <openssl/ssl.h>
+
 #include "platform/net/acceptor.h"
 #include "platform/streams/tls_stream.h"
 #include "platform/tls/credentials.h"
+#include "support/hand_sealer.h"
 #include "support/loop_test.h"
 #include "support/temporary_folder.h"
 
@@ -91,6 +94,75 @@ TEST_F(RecordLayerTest, TakesANewKeyBeforeTheOldOneWearsOut) {
   }
 }
 
+using test::HandSealer;
+
+constexpr char kAlert = 21, kHandshake = 22, kData = 23;
+constexpr ByteView kAsksForNewKey{"\x18\x00\x00\x01\x01", 5};
+
+TEST_F(RecordLayerTest, ARequestForANewKeyMayComeInPiecesAndIsAnsweredOnce) {
+  HandSealer client(kOne);
+  for (int asked = 0; asked < 3; ++asked) {
+    for (const char byte : kAsksForNewKey)
+      ASSERT_EQ(open(client.seal({&byte, 1}, kHandshake)).failure, "");
+    client.renew();
+  }
+  EXPECT_EQ(open(client.seal("request", kData)).plaintext, "request");
+
+  Bytes wire;
+  receiver->seal("reply", {}, wire);
+  HandSealer server(kOther);
+  Bytes expected = server.seal({"\x18\x00\x00\x01\x00", 5}, kHandshake);
+  server.renew();
+  EXPECT_EQ(wire, expected + server.seal("reply", kData));
+}
+
+TEST_F(RecordLayerTest, RefusesWhatTlsForbidsAfterAHandshake) {
+  const Bytes asks(kAsksForNewKey);
+  const std::vector<std::vector<std::pair<Bytes, char>>> cases = {
+      {{asks + asks, kHandshake}},
+      {{asks.substr(0, 2), kHandshake}, {"data", kData}},
+      {{asks.substr(0, 4) + '\2', kHandshake}},
+      {{"", kHandshake}},
+      {{Bytes{4, 0, 0, 0}, kHandshake}},
+      {{"\1", 20}},
+      {{"", 0}},
+      {{Bytes{2, 40}, kAlert}},
+      {{Bytes{1, 90}, kAlert}, {Bytes{1, 90}, kAlert}},
+      {{asks.substr(0, 2), kHandshake}, {Bytes{1, 0}, kAlert}},
+      {{Bytes{1, 0, 1, 0}, kAlert}},
+      {{Bytes((16 << 10) + 1, 'x'), kData}}};
+  for (const auto& records : cases) {
+    restart_receiver();
+    HandSealer client(kOne);
+    Bytes wire;
+    for (const auto& [text, content] : records) wire += client.seal(text, content);
+    const RecordLayer::Opened opened = open(wire);
+    EXPECT_NE(opened.failure, "") << &records - cases.data();
+    EXPECT_EQ(opened.plaintext, "");
+  }
+}
+
+TEST_F(RecordLayerTest, AllowsOnlyAFewRecordsInARowWithoutData) {
+  HandSealer client(kOne);
+  const auto send_empty_ones = [&] {
+    for (unsigned sent = 0; sent < RecordLayer::kMostRecordsWithoutData; ++sent)
+      ASSERT_EQ(open(client.seal("", kData)).failure, "");
+  };
+  send_empty_ones();
+  EXPECT_EQ(open(client.seal("x", kData)).plaintext, "x");
+  send_empty_ones();
+  EXPECT_NE(open(client.seal("", kData)).failure, "");
+}
+
+TEST_F(RecordLayerTest, TakesJavasFarewell) {
+  HandSealer client(kOne);
+  Bytes wire = client.seal(Bytes{1, 90}, kAlert);
+  wire += client.seal(Bytes{1, 0}, kAlert);
+  const RecordLayer::Opened opened = open(wire);
+  EXPECT_TRUE(opened.ended);
+  EXPECT_EQ(opened.failure, "");
+}
+
 // The parameter says whether the client's records are ours. The other end's are OpenSSL's.
 class BesideOpenSsl : public test::LoopTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(AsServerAndAsClient, BesideOpenSsl, testing::Bool());
@@ -99,7 +171,9 @@ TEST_P(BesideOpenSsl, EachUnderstandsTheOthersRecordsNewKeysAndFarewell) {
   const test::TemporaryFolder folder;
   const TlsFiles files = *issue_certificate(folder.path(), "node", {"127.0.0.1"});
   const auto for_client = *(GetParam() ? Tls::for_peers(files) : Tls::for_client(files));
-  const auto for_server = *(GetParam() ? Tls::for_server(files) : Tls::for_peers(files));
+  const auto for_server = *Tls::for_server(files);
+  // With no log of the keys, OpenSSL keeps the records.
+  if (GetParam()) SSL_CTX_set_keylog_callback(for_server->context(), nullptr);
   std::optional<test::RawPeer> server;
   const auto acceptor = *Acceptor::open(loop, test::kAnyPort, {for_server},
                                         [&](auto stream) { server.emplace(std::move(stream)); });

@@ -1,1 +1,1 @@
-tercet_unit_test(record tercet::platform::trace)
+tercet_unit_test(record THREADS tercet::platform::trace)

@@ -24,7 +24,7 @@ class Budget : public testing::Test {
     return refused;
   }
   void reply(int times, Duration work) {
-    for (; times > 0; --times) budget.on_reply(work);
+    for (; times > 0; --times) budget.on_reply(work, work, now);
   }
 
   static constexpr Duration kTick = 8ms;
@@ -68,6 +68,15 @@ TEST_F(Budget, TheDeepestCutOfAQuietGuestGrowsUntilNoLoadIsRefused) {
   budget.let_grow(2s, now);
   refused_in(15s, 80);
   EXPECT_EQ(refused_in(1s, 80), 0);
+}
+
+TEST_F(Budget, ACutWaitsForSlowRepliesOnlyIfTheyAwaitCalls) {
+  refused_in(2s, 8);
+  for (int each = 0; each < 200; ++each) budget.on_reply(1us, 800ms, now);
+  AdmissionBudget with_calls = budget;
+  with_calls.on_results(200, now);
+  EXPECT_NEAR(to_seconds(budget.cut(500, 128ms, now) - now), 0.256, 0.025);
+  EXPECT_NEAR(to_seconds(with_calls.cut(500, 128ms, now) - now), 0.256 + 0.8, 0.025);
 }
 
 TEST_F(Budget, IsStrictWithBurstsOnlyWhileMoreIsOfferedThanItsRate) {

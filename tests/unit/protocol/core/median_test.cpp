@@ -31,15 +31,6 @@ TEST(Proposal, HasAsMuchMoreGraceAsItsRungAddsToTheDeadline) {
   EXPECT_GT(propose(kAnchored, {at(104ms), at(126ms + more), 0ms, {.rung = 2}}), at(126ms + more));
 }
 
-TEST(Proposal, GraceIsTwiceALongDeadlineThatTheClusterHasMeasured) {
-  const LadderState noisy{.deadline = 27ms};
-  EXPECT_EQ(propose(kAnchored, {at(104ms), at(154ms), 0ms, noisy}), at(104ms));
-  EXPECT_GT(propose(kAnchored, {at(104ms), at(155ms), 0ms, noisy}), at(155ms));
-  Timing fixed = kAnchored;
-  fixed.deadline_is_fixed = true;
-  EXPECT_GT(propose(fixed, {at(104ms), at(126ms), 0ms, noisy}), at(126ms));
-}
-
 TEST(Proposal, IsNeverBeforeTheAnchorWhateverTheClockSays) {
   EXPECT_EQ(propose(kAnchored, {at(104ms), at(-1h), 0ms}), at(104ms));
   EXPECT_EQ(propose(kPaper, {at(104ms), at(-1h), 0ms}), at(104ms));

@@ -151,6 +151,7 @@ TEST_F(DurableLogTest, ACheckpointOrARewriteReleasesOlderWrites) {
   append(3);
   log.write_proposal({3, at(7ms)});
   EXPECT_EQ(log.oldest_ticket(), 1u);
+  log.drop_spare_before(2);
   log.start_from({2, {1}});
   EXPECT_EQ(log.oldest_ticket(), 2u);
 
@@ -161,8 +162,9 @@ TEST_F(DurableLogTest, ACheckpointOrARewriteReleasesOlderWrites) {
   EXPECT_EQ(disk.read_back().note(3).proposal, at(7ms));
 }
 
-TEST_F(DurableLogTest, KeepsWhatItCutsForAsLongAsInputsAreParked) {
+TEST_F(DurableLogTest, KeepsWhatItCutsUntilItIsToldToDropThat) {
   append(3);
+  log.drop_spare_before(2);
   log.start_from({2, {1}});
   log.append({.index = 4, .epoch = {1}, .parked = {1}}, {});
   log.start_from({4, {1}});
@@ -179,6 +181,7 @@ TEST_F(DurableLogTest, KeepsWhatItCutsForAsLongAsInputsAreParked) {
   for (const Index before : {0, 1, 2, 9}) EXPECT_TRUE(log.read_before(before).entries.empty());
 
   append(1);
+  log.drop_spare_before(5);
   log.start_from({5, {1}});
   EXPECT_TRUE(log.read_before(5).entries.empty());
   EXPECT_EQ(log.weight(), sizeof(Entry));

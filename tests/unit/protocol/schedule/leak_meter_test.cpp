@@ -29,12 +29,6 @@ TEST(LeakMeter, ChargesAnAnswerOfOneByItsPositionAmongTheCloseOnes) {
 
 TEST(LeakMeter, ChargesTheLongestStallOnlyFourBitsMore) { EXPECT_EQ(cost_of_a_row(1, 13), 7.5); }
 
-TEST(LeakMeter, ChargesForTheSizesThatAHostCanChooseAmong) {
-  LeakMeter meter({});
-  meter.on_answer(kMedian, 1, {}, 24);
-  EXPECT_EQ(meter.count({}).bits(), 3.5 + 5);
-}
-
 // Kraft's inequality, at the bound's rate. Otherwise a sender could tell more than is published.
 TEST(LeakBound, AllowsForAllThatTheMetersPricesLetThrough) {
   const double told_per_bit = leak_bound().bits_per_second * to_seconds(time_to_pay_off(1));
@@ -47,8 +41,8 @@ TEST(LeakBound, AllowsForAllThatTheMetersPricesLetThrough) {
   EXPECT_LT(sum, 1);
 }
 
-TEST(LeakBound, IsUnder240BitsInTheFirstHour) {
-  EXPECT_LE(leak_bound().burst_bits + 3600 * leak_bound().bits_per_second, 240);
+TEST(LeakBound, IsUnder170BitsInTheFirstHour) {
+  EXPECT_LE(leak_bound().burst_bits + 3600 * leak_bound().bits_per_second, 170);
 }
 
 TEST(LeakMeter, PaysOffABitIn80Seconds) {

@@ -1,4 +1,4 @@
-// The figures and tables of docs/schedule.md are those of the code.
+// The figures and tables of docs/schedule.md and docs/timing.md are those of the code.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
@@ -45,12 +45,11 @@ TEST(SchedulePage, HasEveryKindOfSlip) {
   for (const SlipType& type : kSlipTypes) expect_in_page(fmt::format("`{}`", type.name));
 }
 
-TEST(SchedulePage, AndThePromiseHaveTheBound) {
+TEST(TimingPage, HasTheBound) {
   const std::string bound =
       fmt::format("{} bits, plus {} an hour", std::ceil(leak_bound().burst_bits),
                   std::ceil(leak_bound().bits_per_second * 3600));
-  expect_in_page(bound);
-  expect_in_page(bound, "guarantees.md");
+  expect_in_page(bound, "timing.md");
 }
 
 }  // namespace

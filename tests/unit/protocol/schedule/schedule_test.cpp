@@ -23,6 +23,11 @@ class ScheduleTest : public testing::Test {
     schedule.stamp(entry);
     return entry;
   }
+  Entry seal_a_batch(VirtualTime anchor) {
+    Entry entry{.index = ++last, .anchor = anchor, .inputs = SharedBytes(Bytes(1, '\0'))};
+    schedule.stamp(entry);
+    return entry;
+  }
   VirtualTime release(VirtualTime step, VirtualTime oldest_held = kNever) {
     return schedule.release_outputs(step, round_down(step + timing.deadline, timing.tick),
                                     oldest_held);
@@ -100,8 +105,8 @@ TEST_F(ScheduleTest, AQuorumThatComesAndGoesForTenSecondsDoesNotSpendTheBudget) 
 
 TEST_F(ScheduleTest, ANewGatewayGoesOnFromTheLogAndIsTwoSlips) {
   schedule.on_cluster_deadline(27ms);
-  schedule.on_tick({.can_seal = true}, at(2min));
-  const Entry logged = seal(at(2min));
+  seal(at(2min), /*skips=*/true);  // So that it owes a slip.
+  const Entry logged = seal_a_batch(at(2min));
 
   Schedule successor(timing, {});
   successor.adopt(logged);
@@ -158,25 +163,16 @@ TEST_F(ScheduleTest, ChargesALongCongestionTwice) {
 }
 
 TEST_F(ScheduleTest, NoNumberOfSlipsRefusesARequestOrHoldsAnOutput) {
-  for (size_t count = 0; count < 200; ++count) {
-    schedule.on_cluster_deadline(kDeadlines.at(1 - count % 2));
-    schedule.on_tick({.can_seal = true}, at(2s));
-  }
+  for (size_t count = 0; count < 200; ++count) seal(at(2s), /*skips=*/true);
+  schedule.on_executed(last, {});
+  ASSERT_EQ(slips(), 200u);
   EXPECT_FALSE(schedule.refusal(at(2s)));
   EXPECT_GT(release(at(2s), at(2s)), at(2s));
 }
 
-TEST_F(ScheduleTest, GivesSeatsTheLongestGraceOnceAStepIsFarLate) {
-  const auto grace_at = [&](VirtualTime anchor) {
-    Entry entry{.format = Format::kFourth, .index = ++last, .anchor = anchor};
-    schedule.stamp(entry);
-    return grace_on(timing, entry.ladder);
-  };
-  EXPECT_EQ(grace_at(at(1005ms)), timing.grace);
-  slip();
-  EXPECT_LT(grace_at(at(1020ms)), 2 * timing.grace);
-  for (VirtualTime now = at(1010ms); now < at(1100ms); now += timing.tick) release(now);
-  EXPECT_GT(grace_at(at(1110ms)), 2s);
+TEST_F(ScheduleTest, GivesSeatsTheGraceOfTheTopRung) {
+  EXPECT_EQ(grace_on(timing, seal(at(1005ms)).ladder),
+            timing.grace + wait_on(timing, top_rung(timing)));
 }
 
 TEST(Frontier, PassesFrozenTimeThoughNoHostHasComeSoFar) {
@@ -296,20 +292,18 @@ TEST_F(ScheduleTest, ALateStepAloneKeepsTheSpeed) {
   EXPECT_EQ(schedule.slowdown(at(1020ms)), 0u);
 }
 
-TEST_F(ScheduleTest, TakesUpOnlyAListedDeadlineAndThatIsASlip) {
-  for (const Duration deadline : {12ms, 26ms}) schedule.on_cluster_deadline(deadline);
-  EXPECT_FALSE(schedule.next_tick({.can_seal = true}, at(2s)));
-  schedule.on_cluster_deadline(27ms);
+TEST_F(ScheduleTest, TakesUpTheOperatorsDeadlineWithItsNextBatch) {
+  schedule.on_cluster_deadline(26ms);
   EXPECT_EQ(schedule.deadline(), 12ms);
-  schedule.on_tick({.can_seal = true}, at(2s));
-  EXPECT_EQ(schedule.timetable().instant_of(at(2s)), at(2027ms));
-  EXPECT_EQ(slips(), 1u);
+  EXPECT_EQ(seal_a_batch(at(2s)).ladder.deadline, 26ms);
+  EXPECT_EQ(schedule.timetable().instant_of(at(2s)), at(2026ms));
+  EXPECT_EQ(slips(), 0u);
 }
 
-TEST(Schedule, KeepsADeadlineThatAnOperatorHasFixed) {
+TEST(Schedule, KeepsADeadlineOfTheGuestsOwn) {
   Schedule schedule({.deadline_is_fixed = true}, {});
   schedule.on_cluster_deadline(27ms);
-  EXPECT_FALSE(schedule.next_tick({}, at(2s)));
+  EXPECT_EQ(schedule.next_deadline(), 12ms);
 }
 
 }  // namespace

@@ -184,6 +184,57 @@ TEST_F(CheckpointerTest, EveryCheckpointHasASnapshotUntilOneIsAgreed) {
   EXPECT_TRUE(has_snapshot_after(1));
 }
 
+class LargeNewGuest : public CheckpointerTest {
+ protected:
+  static constexpr uint32_t kPages = (48 << 20) / kPageSize;
+
+  LargeNewGuest() {
+    seal(sized_batch(1, 10s));
+    checkpointer.hear_demand(1, {.snapshot_pages = kPages});
+    first_mark = seal({.index = 2, .anchor = at(14s)});
+  }
+
+  Entry first_mark;
+};
+
+TEST_F(LargeNewGuest, IsHashedAsEverButStoredOnlyAfterMinutes) {
+  EXPECT_TRUE(first_mark.checkpoint && first_mark.compares_only);
+  const VirtualTime due = checkpointer.due().value();
+  EXPECT_GE(due, at(10s + 90s));
+  EXPECT_LE(due, at(10s + 180s));
+  const Entry mark = seal({.index = 3, .anchor = due});
+  EXPECT_TRUE(mark.checkpoint && !mark.compares_only);
+
+  agree_on(3);
+  seal(sized_batch(4, 200s));
+  checkpointer.hear_demand(4, {.snapshot_pages = kPages});
+  EXPECT_FALSE(seal({.index = 5, .anchor = at(200s + kSnapshotAge)}).compares_only);
+}
+
+TEST_F(LargeNewGuest, IsStoredWithinFourMinutesWhateverAHostSaysOfItsSize) {
+  checkpointer.hear_demand(2, {.snapshot_pages = UINT32_MAX});
+  EXPECT_LE(checkpointer.due().value(), at(10s + 4min));
+}
+
+TEST_F(LargeNewGuest, IsStoredAtOnceWhenItsReplayIsLongAndIsNotTakenForSlowToRepeat) {
+  checkpointer.hear_demand(2, {.replay_is_long = true, .snapshot_pages = 100 * kPages});
+  EXPECT_FALSE(checkpointer.puts_off_a_snapshot());
+  const Entry mark = seal({.index = 3, .anchor = at(14s + 8ms)});
+  EXPECT_TRUE(mark.checkpoint && !mark.compares_only);
+}
+
+TEST_F(LargeNewGuest, IsStoredAtOnceWhenItsLogIsLong) {
+  seal(sized_batch(3, 15s, 2 * kCheckpointBytes));
+  const Entry mark = seal({.index = 4, .anchor = at(15s + 8ms)});
+  EXPECT_TRUE(mark.checkpoint && !mark.compares_only);
+}
+
+TEST_F(LargeNewGuest, IsStoredAtOnceWhenSomebodyAsks) {
+  checkpointer.want_snapshot(2);
+  const Entry mark = seal({.index = 3, .anchor = at(14s + 8ms)});
+  EXPECT_TRUE(mark.checkpoint && !mark.compares_only);
+}
+
 TEST_F(CheckpointerTest, TheAgreementOnAMereHashWaitsBrieflyForABatch) {
   take_first_snapshot();
   ASSERT_FALSE(has_snapshot_after(1));

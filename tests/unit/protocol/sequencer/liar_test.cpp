@@ -349,7 +349,7 @@ TEST_F(OneLiar, CannotTakeTheTimeOfAWholeBuildAsAStandbyThatWasReady) {
   say("d", intact_log(kSaved));
   poll();
   run_all("d");
-  ASSERT_EQ(sequencer.report(now).standby, ReplicaState::kStandingBy);
+  ASSERT_EQ(sequencer.report(now).standby, ReplicaState::kVoting);
 
   sequencer.on_link_lost(member("a"), now);
   assignment.learner = {member("d"), {"a"}, assignment.version++};
@@ -365,6 +365,9 @@ TEST_F(OneLiar, CannotTakeTheTimeOfAWholeBuildAsAStandbyThatWasReady) {
 
 TEST_F(OneLiar, CannotAloneHaveAStandbyBuiltForItsGuestsWork) {
   recover_with({"a", "b", "c"});
+  sequencer.order_snapshot(0);  // No first one is put off while the replay is long.
+  seal_a_batch();
+  poll();
   const auto say_busy = [&](const std::string& host, uint32_t mib) {
     const GuestDemand demand{.replay_is_long = true,
                              .snapshot_pages = static_cast<uint32_t>((mib << 20) / kPageSize)};

@@ -315,11 +315,11 @@ TEST_F(ProgressTrackerTest, NamesAsSuppliersThoseWithAUsefulSnapshotAndTheLeaver
   EXPECT_THAT(health.rebuild_order(slot("c"), now).suppliers, ElementsAre(member("a")));
 }
 
-TEST_F(ProgressTrackerTest, OrdersNoSnapshotOfFormatTwoOnceTwoSeatsHaveALaterOne) {
+TEST_F(ProgressTrackerTest, OrdersNoSnapshotThatNoLongerRunsOnceTwoSeatsHaveALaterOne) {
   log.drop_after(0);
   for (Index index = 1; index <= 13; ++index) {
     log.append(
-        {.format = index <= 10 ? Format::kSecond : Format::kThird, .index = index, .epoch = {1}},
+        {.format = index <= 10 ? Format::kFourth : kOldestFormat, .index = index, .epoch = {1}},
         {now});
   }
   admit({"a", "b"});

@@ -47,6 +47,8 @@ class RecoveryTest : public WithThreeSeats {
     Digest previous;
     for (Index index = 1; index <= last; ++index) {
       Entry entry{.index = index, .epoch = {1}, .inputs = SharedBytes(Bytes("pay 100"))};
+      entry.format = Format::kSixth;
+      entry.archive = {stage};
       entry.checkpoint = index == 7;
       if (index == 8) authenticator.sign(entry.agreed.emplace(Checkpoint{7, {1}}));
       authenticator.sign(entry, previous);
@@ -61,13 +63,84 @@ class RecoveryTest : public WithThreeSeats {
     follower(host).close_session(now);
   }
 
-  Recovery recovery{kEpoch, authenticator, tracker, log};
+  ArchiveStage stage = ArchiveStage::kNone;
+  ArchiveHead archive;
+  Recovery recovery{kEpoch, authenticator, tracker, log, archive};
 };
 
 TEST_F(RecoveryTest, HasNothingToRecoverForAFreshGuest) {
   assignment.fresh = true;
   EXPECT_TRUE(recovery.advance(assignment, now));
   EXPECT_TRUE(log.empty());
+}
+
+TEST_F(RecoveryTest, StartsNoFreshGuestThatItsArchiversMayHave) {
+  assignment.fresh = true;
+  archive = {ArchiveHead::State::kAwaited};
+  EXPECT_FALSE(recovery.advance(assignment, now));
+  archive = {ArchiveHead::State::kGranted, {{1}, 5}};
+  EXPECT_FALSE(recovery.advance(assignment, now));
+  EXPECT_EQ(recovery.archive_wait(assignment), ArchiveWaitCause::kSeatsBehind);
+}
+
+TEST_F(RecoveryTest, AdoptsNoLogThatEndsBeforeTheArchiveEvenByForce) {
+  assignment.forced = true;
+  archive = {ArchiveHead::State::kGranted, {{1}, 6}};
+  fence("a", intact_log(5));
+  fence("b", intact_log(5));
+  EXPECT_EQ(asked_within(1h), "");
+  EXPECT_THAT(recovery.why_it_waits(assignment), testing::HasSubstr("older than its archive"));
+  fence("c", intact_log(6));
+  EXPECT_EQ(asked(), "c");
+}
+
+TEST_F(RecoveryTest, GivesUpALogThatTheArchiveTurnsOutToPass) {
+  archive = {ArchiveHead::State::kAwaited};
+  ask_a_for(5);
+  ASSERT_TRUE(give("a", entries(1, 5)));
+  EXPECT_EQ(asked_within(1h), "");
+  archive = {ArchiveHead::State::kGranted, {{1}, 6}};
+  EXPECT_EQ(asked_within(1h), "");
+}
+
+TEST_F(RecoveryTest, GoesOnFromALogThatAFullSetHasHadOnlyIfThatKnowsOfIt) {
+  stage = ArchiveStage::kQuorate;
+  ask_a_for(5);
+  ASSERT_TRUE(give("a", entries(1, 5)));
+  EXPECT_EQ(asked(), "");
+  EXPECT_EQ(recovery.archive_wait(assignment), ArchiveWaitCause::kNoQuorum);
+  archive = {ArchiveHead::State::kGranted};
+  EXPECT_EQ(asked(), "");
+  EXPECT_EQ(recovery.archive_wait(assignment), ArchiveWaitCause::kUnknownGuest);
+  archive.end = {{1}, 5};
+  EXPECT_TRUE(recovery.advance(assignment, now));
+}
+
+class RecoveryWithASilentArchiver : public RecoveryTest {
+ protected:
+  bool adopts(const LogStatus& a, const LogStatus& b, const LogStatus& c) {
+    stage = ArchiveStage::kFed;
+    assignment.format = Format::kSixth;
+    assignment.archivers = {{"a1", "a1:1"}};
+    fence("a", a);
+    fence("b", b);
+    fence("c", c);
+    EXPECT_EQ(asked(), "a");
+    EXPECT_TRUE(give("a", entries(1, 5)));
+    return recovery.advance(assignment, now += 1h);
+  }
+};
+
+TEST_F(RecoveryWithASilentArchiver, GoesOnIfTwoSeatsHaveNotRestarted) {
+  EXPECT_TRUE(adopts(restarted_log(5), intact_log(4), intact_log(4)));
+}
+
+// Entry 6 may have been saved on b and c, and archived.
+TEST_F(RecoveryWithASilentArchiver, WaitsForItIfTwoHave) {
+  EXPECT_FALSE(adopts(intact_log(5), restarted_log(4), restarted_log(4)));
+  EXPECT_THAT(recovery.why_it_waits(assignment), testing::HasSubstr("`tercet archiver`"));
+  archive = {ArchiveHead::State::kGranted};
+  EXPECT_TRUE(recovery.advance(assignment, now));
 }
 
 TEST_F(RecoveryTest, NeverTrustsOneSeatAlone) {
@@ -106,7 +179,7 @@ TEST_F(RecoveryTest, AdoptsNoLessThanTheLastGatewayHadSaved) {
   fence("a", intact_log(1));
   fence("b", intact_log(5));
   EXPECT_EQ(asked_within(1h), "");
-  EXPECT_THAT(recovery.why_it_waits(), testing::HasSubstr("lack entries"));
+  EXPECT_THAT(recovery.why_it_waits(assignment), testing::HasSubstr("lack entries"));
   fence("c", intact_log(6));
   EXPECT_EQ(asked(), "c");
   EXPECT_EQ(asked_within(1h), "") << "nor is the only holder passed over for being slow";
@@ -218,7 +291,7 @@ TEST_F(RecoveryTest, RefusesAChangedEntry) {
   Fetched changed = entries(1, 5);
   changed.entries[3].inputs = SharedBytes(Bytes("pay 900"));
   EXPECT_FALSE(give("a", changed));
-  EXPECT_THAT(recovery.why_it_waits(), testing::HasSubstr("no gateway sealed"));
+  EXPECT_THAT(recovery.why_it_waits(assignment), testing::HasSubstr("no gateway sealed"));
 }
 
 TEST_F(RecoveryTest, RefusesATrueEntryThatFollowsAnotherThanItsOwnPredecessor) {

@@ -33,6 +33,14 @@ TEST(Timekeeper, LeavesNoCalendarBehindAfterASlowStart) {
   }
 }
 
+TEST(Timekeeper, NorIfTheVoteFindsAStartALittleShorterThanTheGatewayDid) {
+  const WallTime born(1000h), voted = born + 2999ms;
+  Timekeeper timekeeper(born);
+  Entry entry{.anchor = timekeeper.start(born + 3003ms), .checkpoint = true};
+  timekeeper.set_clocks(entry, {.gateway = {"m1", voted}}, entry.anchor.time_since_epoch());
+  EXPECT_EQ(entry.clocks.value().calendar(entry.anchor), voted);
+}
+
 TEST(Timekeeper, LetsNoSingleSeatAgeTheKeysByADay) {
   EXPECT_EQ(measured_age({at(12s), at(25h)}), 12s);
   EXPECT_EQ(measured_age({at(25h)}), 10s);

@@ -4,7 +4,7 @@ use std::error::Error;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tercet::{sleep, transact, Request, Response, StoreError, Transaction};
+use tercet::{sleep, transact, Request, Response, StoreError, Timer, Transaction};
 
 static IS_ARMED: AtomicBool = AtomicBool::new(false);
 
@@ -32,6 +32,12 @@ fn run_script(tx: &mut Transaction, script: &[u8]) -> Result<Vec<u8>, Box<dyn Er
         }
     }
     Ok(lines.iter().flat_map(|line| [line, &b"\n"[..]]).collect::<Vec<_>>().concat())
+}
+
+pub fn book(tx: &mut Transaction, timer: Timer) -> Result<(), StoreError> {
+    let key = format!("bookings/{}", timer.name);
+    tx.put(&key, [tx.get(&key).unwrap_or_default(), "1".into()].concat());
+    crate::payments::book(tx, timer)
 }
 
 pub async fn handle(request: Request) -> Response {

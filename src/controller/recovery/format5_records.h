@@ -1,0 +1,57 @@
+// The leader's dealings with cluster/records/format5_records.h.
+//
+// It reads them into the register: etcd's own, until the archivers have the register, and those of
+// lost clusters that archivers have kept. While the cluster has format 5 it also writes them, since
+// the next leader may be of the last release. After that it deletes them.
+#pragma once
+
+#include "controller/state/successions.h"
+
+namespace tercet::controller {
+
+class Format5Records {
+ public:
+  struct Parts {
+    const cluster::Mirror& mirror;
+    CommitChain& chain;
+    ClusterState& state;
+    const ArchiverSets& archivers;
+    Register& records;
+    Successions& successions;
+  };
+
+  Format5Records(const cluster::Context& context, const Parts& parts);
+
+  // With each change of etcd that no leader has made.
+  void follow(const Store::Item& item);
+  void tick();
+
+  // Whether most of that set have told of their former sites.
+  bool was_read(const ArchiverSets::Set& set) const;
+  // By guest and witness, the lineages that are later than those of an old etcd.
+  const auto& remembered() const { return remembered_; }
+
+ private:
+  bool is_in_use() const { return !format_rules::has_register(parts_.state.format()); }
+  void read_etcd();
+  void read_record(const std::string& key, const Bytes& value);
+  void ask_archivers();
+  void read_sites(std::vector<archive::SiteRecords> sites);
+  void read_lasting(const std::string& key, const Bytes& value);
+  Bytes with_next_version(const std::optional<Bytes>& present, ByteView printed) const;
+  void write_succession(GuestId id, const cluster::SuccessionRecord& record);
+  void write_stop(const cluster::GuestRecord& guest);
+  void delete_from_etcd();
+
+  const cluster::Context& context_;
+  const Parts parts_;
+  bool is_reading_ = false;  // What is read is not written back.
+  bool has_news_ = false;
+  bool are_deleted_ = false;
+  std::map<GuestId, std::map<std::string, Lineage>> remembered_;
+  std::map<ArchiverAddress, std::unique_ptr<archive::ArchiverPoll>> polls_;
+  std::map<ArchiverAddress, std::vector<archive::SiteRecords>> told_;
+  RealTime next_poll_;
+};
+
+}  // namespace tercet::controller

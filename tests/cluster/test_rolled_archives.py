@@ -1,0 +1,51 @@
+"""A site is lost before, amid or after the roll of its three archivers, and this release restores it."""
+
+import shutil
+import signal
+
+from harness import wait_until
+from shops import Shoppers, ShopTest
+from test_rolling_upgrade import LAST_RELEASE, NEWEST_FORMAT
+
+
+class LostSites(ShopTest):
+    def lose_site_after(self, roll):
+        """One archiver's disk is lost too. Every card must be charged once, and every reply be kept."""
+        cluster = self.start(nodes_build=LAST_RELEASE, hosts=4, archivers=3)
+        url = self.open_shop("shop", "--archive=all")
+        self.await_archived()
+        with Shoppers({"shop": url}) as shoppers:
+            roll()
+            self.await_archived()
+            before = len(shoppers.replies)
+            wait_until("the shop has served on", lambda: len(shoppers.replies) > before + 20)
+            self.destroy_site()
+        shutil.rmtree(cluster.folder / "archive/a2")
+        cluster.up()
+        cluster.run("restore", "--site")
+
+        replies = shoppers.replies
+        for card in [*sorted(replies)[:10], *sorted(replies)[-20:], *(shoppers.sent.keys() - replies.keys())]:
+            again = self.charge(card, shoppers.sent[card][1])
+            self.assertEqual((again.status, again.body), (200, replies.get(card, again.body)), f"card {card}")
+        self.assertEqual({len(keys) for keys in self.bank.keys.values()}, {1})
+        self.assertEqual(cluster.insist("shop", "GET", "/approved").json["approved"], 5 * len(self.bank.keys))
+
+    def restart(self, *nodes):
+        for node in nodes:
+            self.cluster.kill(node, how=signal.SIGTERM)
+            self.cluster.up()
+            self.cluster.await_whole()
+            self.await_archived()
+
+    def test_before_the_roll(self):
+        self.lose_site_after(lambda: None)
+
+    def test_amid_the_roll(self):
+        self.lose_site_after(lambda: self.restart("c1", "a1", "g1"))
+
+    def test_just_after_the_roll(self):
+        def roll():
+            self.restart("c1", "g1", *self.cluster.ids("h"), *self.cluster.ids("a"))
+            wait_until("the format has risen", lambda: self.cluster.guest("shop")["format"] == NEWEST_FORMAT)
+        self.lose_site_after(roll)

@@ -1,0 +1,77 @@
+#include "controller/state/register_choice.h"
+
+#include <gmock/gmock.h>
+
+#include "cluster/records/keys.h"
+#include "cluster/records/register_records.h"
+
+namespace tercet::controller {
+namespace {
+
+using archive::RegisterCopy;
+using testing::ElementsAre;
+
+archive::RegisterEntry token(const std::string& tenant, const std::string& hash) {
+  return {cluster::keys::kTenants + tenant, print_record(cluster::TenantRecord{hash})};
+}
+
+RegisterCopy copy_of(const std::string& origin, archive::RegisterMark mark,
+                     std::vector<archive::RegisterEntry> entries) {
+  return {mark, "main", {origin}, std::move(entries)};
+}
+
+std::vector<std::string> hashes_in(const RegisterCopy& copy) {
+  std::vector<std::string> hashes;
+  for (const auto& [key, value] : copy.entries)
+    hashes.push_back(cluster::parse_record<cluster::TenantRecord>(*value).value().token_hash);
+  return hashes;
+}
+
+TEST(RegisterChoice, AnOldEtcdKeepsNothingThatTheNewestCopyLacks) {
+  const RegisterCopy old = copy_of("one", {1, 900}, {token("ann", "stolen"), token("bob", "gone")});
+  const RegisterCopy newest = copy_of("one", {2, 5}, {token("ann", "fresh")});
+  EXPECT_THAT(hashes_in(choose_register({old, {old, newest}})), ElementsAre("fresh"));
+}
+
+TEST(RegisterChoice, AnEtcdThatIsAheadStands) {
+  const RegisterCopy stored = copy_of("one", {2, 5}, {token("ann", "stolen")});
+  const RegisterCopy ahead = copy_of("one", {2, 6}, {token("ann", "fresh")});
+  EXPECT_THAT(hashes_in(choose_register({ahead, {stored, {}}})), ElementsAre("fresh"));
+}
+
+TEST(RegisterChoice, ARecordThatIsDamagedOrMissingInEtcdIsRepaired) {
+  const RegisterCopy stored = copy_of("one", {2, 5}, {token("ann", "a"), token("bob", "b")});
+  const RegisterCopy damaged = copy_of("one", {2, 5}, {{cluster::keys::kTenants + "ann", "?"}});
+  EXPECT_THAT(hashes_in(choose_register({damaged, {stored}})), ElementsAre("a", "b"));
+}
+
+TEST(RegisterChoice, AnEtcdWithoutARegisterAddsOnlyWhatTheArchiversLack) {
+  const RegisterCopy own{.entries = {token("ann", "stolen"), token("bob", "b")}};
+  const RegisterCopy stored = copy_of("one", {2, 5}, {token("ann", "fresh")});
+  EXPECT_THAT(hashes_in(choose_register({own, {stored}})), ElementsAre("fresh", "b"));
+}
+
+TEST(RegisterChoice, AnotherSitesRegisterIsMergedFromItsNewestCopyWhateverItsMark) {
+  const RegisterCopy own = copy_of("one", {1, 5}, {token("ann", "ours")});
+  const RegisterCopy stale = copy_of("two", {8, 1}, {token("bob", "stolen"), token("cy", "gone")});
+  const RegisterCopy theirs = copy_of("two", {9, 1}, {token("ann", "theirs"), token("bob", "b")});
+  const RegisterCopy chosen = choose_register({own, {stale, theirs}});
+  EXPECT_THAT(hashes_in(chosen), ElementsAre("ours", "b"));
+  EXPECT_THAT(chosen.origins, ElementsAre("one", "two"));
+}
+
+TEST(RegisterChoice, ARegisterThatMayBeBehindGrantsNoTokenAndNoContinuation) {
+  const cluster::SuccessionRecord stopped{.stage = cluster::SuccessionRecord::Stage::kEnded,
+                                          .final_backup = cluster::FinalBackup{"state"}};
+  RegisterCopy copy = copy_of(
+      "one", {1, 5}, {token("ann", "a"), {cluster::keys::succession({7}), print_record(stopped)}});
+  void_grants(copy);
+  EXPECT_EQ(copy.entries[0].value, token("ann", "").value);
+  const auto file =
+      cluster::parse_record<cluster::SuccessionRecord>(*copy.entries[1].value)->final_backup;
+  EXPECT_EQ(file->state, "");
+  EXPECT_TRUE(file->has_moved);
+}
+
+}  // namespace
+}  // namespace tercet::controller

@@ -1,0 +1,1 @@
+tercet_unit_test(gateway_load tercet::gateway::load tercet::fakes)

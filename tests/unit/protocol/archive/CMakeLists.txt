@@ -1,0 +1,1 @@
+tercet_unit_test(quorum tercet::protocol::archive)
