@@ -7,7 +7,7 @@ import shutil
 import subprocess
 import tempfile
 
-from harness import TERCET, Cluster, tercet, wait_until
+from harness import TERCET, Cluster, pid_of, tercet, wait_until
 
 
 class Fleet(Cluster):
@@ -40,7 +40,7 @@ class Fleet(Cluster):
                                                      stdout=subprocess.DEVNULL)
 
     def pids(self):
-        return {file.stem: json.loads(file.read_text())["process"]["pid"]
+        return {file.stem: pid_of(json.loads(file.read_text())["process"])
                 for file in self.root.glob("m*/run/*.json")}
 
     def await_nodes(self):
