@@ -26,12 +26,19 @@ add_test(unbuilt ./absent)
 add_test(mended_bug true)
 set_tests_properties(mended_bug PROPERTIES PASS_REGULAR_EXPRESSION FAILED)
 """
-TOGETHER = """
-add_test(long sh -c "touch begun; until test -e met; do sleep 0.1; done; sleep 1; chrt -p $$ | grep IDLE >over")
-set_tests_properties(long PROPERTIES LABELS compute TIMEOUT 60)
-add_test(beside sh -c "until test -e begun; do sleep 0.1; done; touch met")
-set_tests_properties(beside PROPERTIES TIMEOUT 60)
-add_test(after_long test -s over)
+# Each leaves the number of those that were running as it ended.
+CROWD = "".join(f"""
+add_test(crowd{number} sh -c "touch {number}.on; sleep 2; ls *.on | wc -l >>counts; rm {number}.on")
+""" for number in range(8))
+# The first test makes it seem that a hypervisor has taken half of the CPU.
+THEFT = """
+add_test(theft sh -c "echo cpu 100 0 0 0 0 0 0 100 >new; mv new stat")
+set_tests_properties(theft PROPERTIES LABELS fuzz)
+"""
+LONG = """
+add_test(long sh -c "sleep 1; touch over")
+set_tests_properties(long PROPERTIES LABELS compute)
+add_test(after_long test -e over)
 set_tests_properties(after_long PROPERTIES LABELS quiet)
 """
 REPORTING = """
@@ -42,13 +49,14 @@ add_test(cluster.too_slow false)
 
 
 class Phases(unittest.TestCase):
-    def run_tests(self, plain, sanitized=""):
-        folder = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
+    def run_tests(self, plain, sanitized="", flags=()):
+        self.folder = folder = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
         for build, tests in (("build", plain), ("build-asan", sanitized)):
             (folder / build).mkdir()
             (folder / build / "CTestTestfile.cmake").write_text(tests)
-        done = subprocess.run([TOOL, "build", "--cores=8", "--sanitized", "build-asan"], cwd=folder,
-                              capture_output=True, text=True)
+        (folder / "build/stat").write_text("cpu 0 0 0 0 0 0 0 0\n")
+        done = subprocess.run([TOOL, "build", "--cores=16", "--statistics=build/stat", *flags, "--sanitized", "build-asan"],
+                              cwd=folder, capture_output=True, text=True)
         self.assertNotIn("Traceback", done.stderr)
         return done.returncode, done.stdout.splitlines()
 
@@ -56,9 +64,30 @@ class Phases(unittest.TestCase):
         status, lines = self.run_tests(SOUND)
         self.assertEqual((status, lines[-1]), (0, "4 passed, 0 failed, 2 skipped"))
 
-    def test_computing_yields_to_the_clusters_beside_it_and_ends_before_the_quiet_tests(self):
-        status, lines = self.run_tests(SOUND + TOGETHER)
-        self.assertEqual((status, lines[-1]), (0, "7 passed, 0 failed, 2 skipped"))
+    def test_quiet_tests_wait_for_all_the_others(self):
+        status, lines = self.run_tests(SOUND + LONG)
+        self.assertEqual((status, lines[-1]), (0, "6 passed, 0 failed, 2 skipped"))
+
+    def most_at_once(self, tests, *flags):
+        self.assertEqual(self.run_tests(tests, flags=flags)[0], 0)
+        return max(map(int, (self.folder / "build/counts").read_text().split()))
+
+    def test_each_cluster_has_four_cores(self):
+        self.assertLessEqual(self.most_at_once(CROWD), 4)
+
+    def test_half_as_many_start_while_cpu_is_stolen(self):
+        self.assertLessEqual(self.most_at_once(THEFT + CROWD[:len(CROWD) // 2]), 2)
+
+    def test_a_run_that_is_late_starts_more_whatever_is_stolen(self):
+        meeting = "".join(f"""
+add_test(meet{number} sh -c "touch {number}.here; until test `ls *.here | wc -l` = 8; do sleep 0.1; done")
+set_tests_properties(meet{number} PROPERTIES TIMEOUT 60)
+""" for number in range(8))
+        self.assertEqual(self.run_tests(THEFT + meeting, flags=["--hurry-after=0"])[0], 0)
+
+    def test_a_failure_is_listed_with_the_cpu_that_was_stolen(self):
+        _, lines = self.run_tests(THEFT.replace("mv new stat", "mv new stat; false"))
+        self.assertIn("FAILED: theft, while 50% of the CPU was stolen", lines)
 
     def test_a_failure_stops_no_later_phase_and_is_listed_with_its_command(self):
         status, lines = self.run_tests(SOUND + BROKEN)
@@ -69,4 +98,4 @@ class Phases(unittest.TestCase):
     def test_a_sanitizers_report_fails_the_test_that_caused_it(self):
         status, lines = self.run_tests(SOUND, REPORTING)
         self.assertEqual((status, lines[-1]), (1, "5 passed, 1 failed, 2 skipped"))
-        self.assertIn("FAILED: asan/unit.reports", lines)
+        self.assertIn("FAILED: asan/unit.reports, while 0% of the CPU was stolen", lines)
