@@ -100,9 +100,17 @@ class HeldCalls(PayerTest, SiteTest):
             self.ask("/get")
             return all(self.cluster.guest(name)["rung"] >= 7 for name in ("shop", "till"))
         wait_until("their outputs wait 512 ms", stall_two_hosts_of_each)
-        self.ask_till("/order")
-        wait_until("it has the result", lambda: self.ask_till("/result") == b"200")
-        self.assertEqual((self.ask_till(), self.bank.charges), (b"cancelled", [""]))
+        orders = []
+
+        def order():
+            """A stall of the gateway or the archiver stops the guest's clock, and the result may then win."""
+            self.ask_till("/order")
+            wait_until("it has the result", lambda: self.ask_till("/result") == b"200")
+            orders.append(self.ask_till())
+            self.assertIn(orders[-1], (b"paid", b"cancelled"))
+            self.assertEqual(self.bank.charges, [""] * len(orders))
+            return orders[-1] == b"cancelled"
+        wait_until("the timer has won", order)
         # A stored call has one outcome, and no timer to race with.
         self.assertEqual(self.ask("/pay", "sound"), (200, approved_by(1)))
 

@@ -50,6 +50,7 @@ int main(void) {
     } else {
       if (tercet_equals(event.target, "/order")) {
         order = kDue;
+        last_status[0] = '\0';
         order_timer = in_ms(atoll(event.body.data));
       }
       reply(event.id);
