@@ -156,6 +156,32 @@ class Backups(ClusterTest):
         self.assertEqual(sorted(len(list(guest.glob("*.backup"))) for guest in folder.iterdir()), [1, 2, 2])
         self.assertTrue(of_stopped.exists())
 
+    def test_two_runs_that_overlap_leave_the_newer_backup(self):
+        folder = self.cluster.folder / "overlapping"
+        self.deploy("shop", "probe")
+        # A full pipe holds the first between its writing and its deleting.
+        reading, writing = os.pipe()
+        os.write(writing, bytes(fcntl.fcntl(writing, fcntl.F_GETPIPE_SZ)))
+        words = ["backup", "--all", folder, "--keep=1"]
+        with (subprocess.Popen([TERCET, *words, "--cluster", self.cluster.file], stdout=writing) as first,
+              open(reading, "rb") as lines):
+            os.close(writing)
+            [older] = wait_until("the first has written", lambda: list(folder.glob("shop-*/*.backup")))
+            self.cluster.run(*words)
+            lines.read()
+        [newer] = folder.glob("shop-*/*")
+        self.assertEqual((first.returncode, newer > older), (0, True))
+
+    def test_a_stop_into_a_pipe_is_refused_and_one_into_a_link_reaches_its_target(self):
+        self.deploy("shop", "probe")
+        pipe, link, target = (self.cluster.folder / name for name in ("pipe", "link", "target"))
+        os.mkfifo(pipe)
+        link.symlink_to(target)
+        self.assertRefused(self.cluster.run("stop", "shop", "--yes", "--backup", pipe, check=False), "it is a pipe")
+        self.cluster.run("stop", "shop", "--yes", "--backup", link)
+        self.assertTrue(pipe.is_fifo() and link.is_symlink())
+        self.cluster.run("restore", "shop", target, "--continue")
+
     def test_a_tenants_new_guest_pushes_out_no_backup_of_its_namesake(self):
         folder, as_ann = self.cluster.folder / "anns", self.cluster.folder / "namesakes.json"
         self.cluster.run("token", "namesakes", "--out", as_ann)

@@ -106,7 +106,7 @@ class Forks(ShopTest):
     def test_a_guest_that_was_stopped_into_a_backup_continues_with_no_review(self):
         cluster = self.start(hosts=3, archivers=0)
         self.open_shop("shop")
-        self.assertRefused(cluster.run("stop", "shop", "--yes", "--backup", cluster.folder / "no" / "folder", check=False))
+        self.stop_onto_a_full_disk("shop")
         key = fresh_key()
         self.assertEqual(self.charge(1, key).status, 200)
 

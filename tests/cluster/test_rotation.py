@@ -2,8 +2,12 @@
 
 import collections
 import contextlib
+import fcntl
 import http.client
 import json
+import os
+import pathlib
+import re
 import shutil
 import socket
 import ssl
@@ -15,6 +19,8 @@ import urllib.parse
 import faults
 from harness import PATIENCE, TERCET, ClusterTest, request, tercet, wait_until
 from marks import quiet
+
+LOCKS = pathlib.Path("/proc/locks")
 
 
 class Caller(threading.Thread):
@@ -317,6 +323,23 @@ class ByHand(RotationTest):
         self.assertTrue(self.step()["finished"])
         self.assertFalse((self.own / "rotation").exists())
         self.assertNoRequestFailed()
+
+    def test_commands_that_change_the_credentials_wait_for_each_other(self):
+        before = (self.own / "ca.crt").read_text()
+        folder = os.open(self.own, os.O_RDONLY)
+        fcntl.flock(folder, fcntl.LOCK_EX)
+        commands = [subprocess.Popen([TERCET, *words, "--dir", self.own], stdout=subprocess.DEVNULL) for words in
+                    [("rotate", "authority", "--offline")] * 2 + [("credentials", "--node=host:h9@localhost")]]
+
+        def waits_or_has_ended(command):
+            return command.poll() is not None or re.search(rf"-> FLOCK .* {command.pid} ", LOCKS.read_text())
+        wait_until("each has reached the folder", lambda: all(map(waits_or_has_ended, commands)))
+        meanwhile = (self.own / "ca.crt").read_text(), (self.own / "nodes/h9").exists()
+        os.close(folder)
+        self.assertEqual(([command.wait() for command in commands], meanwhile), ([0, 0, 0], (before, False)))
+        self.cluster.down()
+        self.copy()
+        self.cluster.up()
 
     def test_a_cluster_that_is_stopped_gets_a_new_authority_at_once(self):
         self.cluster.deploy("shop")

@@ -40,7 +40,7 @@ class LostSites(VerdictTest):
     def test_no_other_command_ends_that_wait(self):
         self.lose_a_till()
         self.restore()
-        self.assertRefused(self.cluster.run("stop", "till", "--yes", "--backup", self.cluster.folder, check=False), "cannot write")
+        self.stop_onto_a_full_disk("till")
         self.cluster.run("upgrade", "till", "--rate-limit=77")
         self.assertEqual(self.restore("--replace").returncode, 0)
         self.cluster.run("stop", "till", "--yes")

@@ -18,6 +18,26 @@ struct Close {
 };
 using OpenFile = std::unique_ptr<std::FILE, Close>;
 
+// The name to which a new file must be renamed, for `path` to lead to it. That name is never a
+// link, since renaming would replace the link and leave its target as it was.
+Result<fs::path> target_of(const fs::path& path) {
+  std::error_code error;
+  fs::path target = path;
+  const fs::file_type type = fs::status(path, error).type();
+  if (type == fs::file_type::regular) {
+    target = fs::canonical(path, error);
+  } else if (type == fs::file_type::not_found) {
+    error.clear();
+    for (std::error_code absent; !error && fs::is_symlink(target, absent);)
+      target = target.parent_path() / fs::read_symlink(target, error);
+  } else if (!error) {
+    return fail("cannot write {}: it is {}. Give the name of a plain file", path.string(),
+                type == fs::file_type::directory ? "a folder" : "a pipe, a socket or a device");
+  }
+  if (error) return fail("cannot write {}: {}", path.string(), error.message());
+  return target;
+}
+
 }  // namespace
 
 Result<Bytes> read_file(const fs::path& path) {
@@ -34,22 +54,38 @@ Result<Bytes> read_file(const fs::path& path) {
 }
 
 Result<> write_private_file(const fs::path& path, ByteView contents) {
-  std::string draft = path.string() + ".XXXXXX";
+  const Result<fs::path> target = target_of(path);
+  TERCET_TRY(target);
+  std::string draft = target->string() + ".XXXXXX";
   const int descriptor = ::mkostemp(draft.data(), O_CLOEXEC);
   const OpenFile file(descriptor < 0 ? nullptr : ::fdopen(descriptor, "wb"));
   if (!file || std::fwrite(contents.data(), 1, contents.size(), file.get()) != contents.size() ||
       std::fflush(file.get()) != 0 || ::fsync(descriptor) != 0 ||
-      std::rename(draft.c_str(), path.c_str()) != 0) {
+      std::rename(draft.c_str(), target->c_str()) != 0) {
     const int error = errno;
     if (descriptor >= 0) ::unlink(draft.c_str());
     return fail("cannot write {}: {}", path.string(), std::strerror(error));
   }
   // Or a loss of power could undo the renaming. A folder that may not be read cannot be synced.
-  const int folder = ::open((path.parent_path() / ".").c_str(), O_RDONLY | O_CLOEXEC);
+  const int folder = ::open((target->parent_path() / ".").c_str(), O_RDONLY | O_CLOEXEC);
   if (folder < 0) return {};
   const int error = ::fsync(folder) == 0 || errno == EINVAL ? 0 : errno;
   ::close(folder);
   if (error != 0) return fail("cannot sync {}: {}", path.string(), std::strerror(error));
+  return {};
+}
+
+Result<> check_can_write(const fs::path& path) {
+  const Result<fs::path> target = target_of(path);
+  TERCET_TRY(target);
+  std::string draft = target->string() + ".XXXXXX";
+  const int descriptor = ::mkostemp(draft.data(), O_CLOEXEC);
+  const int error = descriptor >= 0 && ::write(descriptor, "\n", 1) == 1 ? 0 : errno;
+  if (descriptor >= 0) {
+    ::close(descriptor);
+    ::unlink(draft.c_str());
+  }
+  if (error != 0) return fail("cannot write {}: {}", path.string(), std::strerror(error));
   return {};
 }
 

@@ -3,9 +3,11 @@
 #include <absl/strings/str_split.h>
 
 #include "cluster/records/records.h"
+#include "common/base/files.h"
 #include "platform/os/address.h"
 #include "tools/cli/commands.h"
 #include "tools/command/common.h"
+#include "tools/launch/folder_lock.h"
 #include "tools/launch/local_cluster.h"
 
 namespace tercet::cli {
@@ -42,6 +44,9 @@ Result<> issue_one(const node::ClusterCredentials& credentials, const std::strin
 Result<> issue(const CredentialsArguments& options) {
   for (const std::string& url : options.controllers) TERCET_TRY(net::parse_origin(url));
   if (!options.zone.empty()) TERCET_TRY(cluster::check_name("zone", options.zone));
+  TERCET_TRY(make_private_folder(options.folder));
+  // Or a rotation, or a second run, could change the authority amid a certificate.
+  const launch::FolderLock lock = launch::lock_folder(options.folder);
   const node::ClusterCredentials credentials{options.folder};
   for (const std::string& node : options.nodes)
     TERCET_TRY(issue_one(credentials, node, options.most, options.zone));

@@ -7,6 +7,7 @@
 #include "tools/cli/commands.h"
 #include "tools/command/common.h"
 #include "tools/launch/command_lines.h"
+#include "tools/launch/folder_lock.h"
 #include "tools/launch/local_cluster.h"
 #include "tools/rotation/laggards.h"
 #include "tools/rotation/rotation.h"
@@ -48,6 +49,8 @@ class Rotator {
 
   // Takes as many steps as it can without the operator.
   Result<RotationReport> run() const {
+    // Two runs would mix the files of two new authorities.
+    const launch::FolderLock lock = launch::lock_folder(credentials_.folder);
     TERCET_TRY(open_cluster());
     Result<Rotation> rotation = Rotation::open(credentials_, options_.subject, options_.days);
     TERCET_TRY(rotation);
@@ -99,6 +102,8 @@ class Rotator {
         return cluster.call(api::verbs::kNoteRotation, {}, {options_.subject, change});
       }));
     }
+    // `tercet up` locks this folder while it issues certificates.
+    const auto lock = local_ ? std::optional(launch::lock_folder(options_.folder)) : std::nullopt;
     TERCET_TRY(rotation.take_step());
     return open_cluster().map([](const client::Cluster&) {});
   }

@@ -3,19 +3,6 @@
 #include "tools/command/common.h"
 
 namespace tercet::cli {
-namespace {
-
-// The former token ends as the new one is made, and that is told only once.
-Result<> check_can_write(const std::string& path) {
-  std::error_code ignored;
-  if (std::filesystem::is_directory(path, ignored)) return fail("{} is a folder", path);
-  const std::string trial = path + ".tercet-trial";
-  TERCET_TRY(write_private_file(trial, "\n"));
-  std::filesystem::remove(trial, ignored);
-  return {};
-}
-
-}  // namespace
 
 void add_token(Command root) {
   Command command = root.subcommand(

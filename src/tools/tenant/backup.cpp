@@ -45,14 +45,24 @@ std::string name_for_now() {
                      now.time_since_epoch() / 1ms % 1000);
 }
 
-// `newest` stays whatever its name is, since a calendar may have been wrong. So do other files.
-Result<> keep_only(uint32_t count, const fs::path& newest) {
+Result<std::set<fs::path>> backups_in(const fs::path& folder) {
   const std::regex ours(R"(\d{8}T\d{6}\.\d{3}Z\.backup)");
   std::error_code error;
-  std::set<fs::path> older;
-  for (const fs::path& path : fs::directory_iterator(newest.parent_path(), error)) {
-    if (path != newest && std::regex_match(path.filename().string(), ours)) older.insert(path);
+  std::set<fs::path> found;
+  for (const fs::path& path : fs::directory_iterator(folder, error)) {
+    if (std::regex_match(path.filename().string(), ours)) found.insert(path);
   }
+  if (error && error != std::errc::no_such_file_or_directory)
+    return fail("cannot list {}: {}", folder.string(), error.message());
+  return found;
+}
+
+// `older` were there before `newest` was begun. So of two runs that overlap, even on two machines,
+// neither deletes the other's file. `newest` stays whatever its name is, since a calendar may have
+// been wrong.
+Result<> keep_only(uint32_t count, const fs::path& newest, std::set<fs::path> older) {
+  older.erase(newest);
+  std::error_code error;
   while (!error && older.size() >= count) fs::remove(older.extract(older.begin()).value(), error);
   if (error) return fail("cannot delete its old backups: {}", error.message());
   return {};
@@ -63,20 +73,22 @@ Result<> keep_only(uint32_t count, const fs::path& newest) {
 Result<> back_up_into_folder(const client::Cluster& cluster, const api::GuestView& guest,
                              const BackupArguments& options) {
   TERCET_TRY(options.password.check_may_write(guest));
+  const std::string identity = guest.id == 0 ? guest.instance : std::to_string(guest.id);
+  const fs::path folder =
+      fs::path(options.folder) / (identity.empty() ? guest.name : guest.name + '-' + identity);
+  const Result<std::set<fs::path>> older = backups_in(folder);
+  TERCET_TRY(older);
   Result<Bytes> file = cluster.back_up(guest.name);
   TERCET_TRY(file);
   const Result<api::GuestView> now = cluster.guest(guest.name);
   TERCET_TRY(now);
   if (now->id != guest.id || now->instance != guest.instance)
     return fail("it was stopped during this round, and another has its name");
-  const std::string identity = guest.id == 0 ? guest.instance : std::to_string(guest.id);
-  const fs::path folder =
-      fs::path(options.folder) / (identity.empty() ? guest.name : guest.name + '-' + identity);
   TERCET_TRY(make_private_folder(folder));
   const fs::path path = folder / name_for_now();
   TERCET_TRY(write_backup(std::move(*file), guest.name, path, options));
   // A leader of an earlier release tells a tenant neither, so the others may be a namesake's.
-  return identity.empty() ? Result<>() : keep_only(options.keep, path);
+  return identity.empty() ? Result<>() : keep_only(options.keep, path, *older);
 }
 
 Result<> back_up_all(const client::Cluster& cluster, const BackupArguments& options) {
@@ -102,6 +114,7 @@ Result<> run(const std::function<Result<client::Cluster>()>& open, const BackupA
     return fail("give either NAME and FILE, or --all FOLDER, which --every and --keep go with");
   }
   if (options.folder.empty()) {
+    TERCET_TRY(check_can_write(options.file));
     return for_guest_or_shards(*cluster, options.name, [&](const Target& each) -> Result<> {
       TERCET_TRY(cluster->guest(each.name).and_then(
           [&](const api::GuestView& guest) { return options.password.check_may_write(guest); }));

@@ -3,6 +3,7 @@
 
 #include <iostream>
 
+#include "common/base/files.h"
 #include "tools/command/common.h"
 #include "tools/tenant/commands.h"
 #include "tools/tenant/review.h"
@@ -65,6 +66,7 @@ void add_stop(Command root) {
   cluster_order(command, [&](const client::Cluster& cluster) -> Result<std::string> {
     if ((options.password.was_given() || options.password.is_plain()) && options.backup.empty())
       return fail("--password-file and --plain go with --backup");
+    if (!options.backup.empty()) TERCET_TRY(check_can_write(options.backup));
     TERCET_TRY(confirm(options));
     TERCET_TRY(options.password.read());
     return summarize_guest_or_shards(
