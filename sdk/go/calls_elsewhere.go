@@ -101,7 +101,13 @@ func withAwait(handler http.Handler) http.Handler {
 		header.Del("Tercet-Await-Status")
 		if key != "" && status/100 == 2 {
 			header.Del("Content-Length")
-			status, body = await(strings.TrimSpace(key), strings.TrimSpace(statusKey), body)
+			status = http.StatusAccepted
+			if number, value, isFound := await(strings.TrimSpace(key), strings.TrimSpace(statusKey)); isFound {
+				status, body = number, value
+				for _, name := range []string{"Content-Encoding", "Content-Digest", "Content-MD5", "Content-Range", "Digest", "ETag", "Repr-Digest"} {
+					header.Del(name)
+				}
+			}
 		}
 		maps.Copy(writer.Header(), header)
 		writer.WriteHeader(status)
@@ -109,7 +115,7 @@ func withAwait(handler http.Handler) http.Handler {
 	})
 }
 
-func await(key, statusKey string, otherwise []byte) (int, []byte) {
+func await(key, statusKey string) (int, []byte, bool) {
 	for end := time.Now().Add(awaitPatience); time.Now().Before(end); time.Sleep(time.Millisecond) {
 		store.Lock()
 		value, isFound := stored[key]
@@ -119,12 +125,12 @@ func await(key, statusKey string, otherwise []byte) (int, []byte) {
 			continue
 		}
 		if statusKey == "" || !hasStatus {
-			return http.StatusOK, []byte(value)
+			return http.StatusOK, []byte(value), true
 		}
 		if number, err := strconv.Atoi(status); err == nil && number >= 200 && number <= 599 {
-			return number, []byte(value)
+			return number, []byte(value), true
 		}
-		return http.StatusInternalServerError, []byte(value)
+		return http.StatusInternalServerError, []byte(value), true
 	}
-	return http.StatusAccepted, otherwise
+	return 0, nil, false
 }

@@ -1,19 +1,38 @@
 #include "guest/work/awaiting_requests.h"
 
+#include <array>
 #include <charconv>
+#include <functional>
+#include <utility>
 
 #include "common/base/check.h"
 #include "common/exchange/await_headers.h"
 #include "guest/process/message_rules.h"
 
 namespace tercet::replica {
+namespace {
+
+// Middleware adds these for the body that the program gave, and they are false of any other.
+bool describes_the_body(ByteView name) {
+  constexpr std::array<ByteView, 7> kNames = {"content-encoding", "content-digest", "content-md5",
+                                              "content-range",    "digest",         "etag",
+                                              "repr-digest"};
+  return std::ranges::any_of(kNames, std::bind_front(header_lines::is_named, name));
+}
+
+ByteView take_line(ByteView& headers) {
+  const ByteView line = headers.substr(0, std::min(headers.find('\n'), headers.size() - 1) + 1);
+  headers.remove_prefix(line.size());
+  return line;
+}
+
+}  // namespace
 
 AwaitingRequests::Waiter AwaitingRequests::Waiter::from_reply(uint64_t request,
                                                               const Response& reply) {
   Waiter waiter{.request = request, .body = Bytes(reply.body)};
   for (ByteView rest = reply.headers; !rest.empty();) {
-    const ByteView line = rest.substr(0, std::min(rest.find('\n'), rest.size() - 1) + 1);
-    rest.remove_prefix(line.size());
+    const ByteView line = take_line(rest);
     ByteView value = line;
     const ByteView name = header_lines::take_until(value, ':');
     if (is_await_header(name)) {
@@ -27,7 +46,13 @@ AwaitingRequests::Waiter AwaitingRequests::Waiter::from_reply(uint64_t request,
 }
 
 // A client must not take a decline for an approval, so what is no status counts as a failure.
-Response AwaitingRequests::Waiter::answered(ByteView value, ByteView status) const {
+Response AwaitingRequests::Waiter::answered(ByteView value, ByteView status) {
+  const Bytes all = std::exchange(headers, {});
+  for (ByteView rest = all; !rest.empty();) {
+    const ByteView line = take_line(rest);
+    if (ByteView text = line; !describes_the_body(header_lines::take_until(text, ':')))
+      headers += line;
+  }
   uint16_t number = 0;
   const auto [end, error] = std::from_chars(status.begin(), status.end(), number);
   const bool is_status = error == std::errc{} && end == status.end() &&

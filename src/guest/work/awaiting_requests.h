@@ -25,8 +25,8 @@ class AwaitingRequests {
     // Takes the headers of await_headers.h out of a program's reply.
     static Waiter from_reply(uint64_t request, const Response& reply);
     Response accepted() const { return {202, headers, body}; }
-    // Each is a value from the store.
-    Response answered(ByteView value, ByteView status) const;
+    // Each is a value from the store. It drops the headers that were true only of `body`.
+    Response answered(ByteView value, ByteView status);
     size_t size() const { return key.size() + status_key.size() + headers.size() + body.size(); }
 
     uint64_t request = 0;

@@ -3,6 +3,7 @@
 #include "common/base/probe.h"
 #include "common/exchange/unsent_call.h"
 #include "guest/process/costs.h"
+#include "guest/work/awaiting_requests.h"
 #include "unit/guest/replica/juggler.h"
 
 namespace tercet::replica::stored {
@@ -378,6 +379,14 @@ TEST(Awaiting, EndsWithThe202JustBeforeTheReplyTimeout) {
   const Received reply = shop.reply_to(request).value();
   EXPECT_EQ(std::tie(reply.status, reply.headers, reply.body), std::tuple(202, "", "pending"));
   EXPECT_LT(std::chrono::abs(reply.at - VirtualTime(29s)), 100ms);
+}
+
+TEST(Awaiting, TheValueComesWithoutTheHeadersThatDescribeThePendingBody) {
+  const ByteView headers = "Content-Encoding: gzip\r\nSet-Cookie: a=b\r\netag: \"1\"\r\n";
+  const Bytes given = Bytes(headers) + "Tercet-Await: outcome\r\n";
+  auto waiter = AwaitingRequests::Waiter::from_reply(1, {202, given, "packed"});
+  EXPECT_EQ(waiter.accepted().headers, headers);
+  EXPECT_EQ(waiter.answered("approved", "200").headers, "Set-Cookie: a=b\r\n");
 }
 
 TEST(Awaiting, AnOutageDoesNotUseUpItsTime) {
