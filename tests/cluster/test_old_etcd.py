@@ -9,7 +9,7 @@ import subprocess
 
 import faults
 import modules
-from harness import TERCET, ClusterTest, fresh_key, request, tercet, wait_until, wasm
+from harness import TERCET, ClusterTest, fresh_key, get_after_a_restart, request, tercet, wait_until, wasm
 
 TRANSFER = {"from": 0, "to": 1, "amount": 7}
 
@@ -135,7 +135,7 @@ class OldEtcd(ClusterTest):
         self.restore_etcd("old")
         guest = wait_until("it says why", lambda: "etcd is older" in (
             guest := self.cluster.guest("older"))["reason"] and guest)
-        self.assertProblem(request("GET", guest["url"] + "/balance/1"), 503)
+        self.assertProblem(get_after_a_restart(guest["url"] + "/balance/1"), 503)
         self.restore_etcd("before-old")
         self.pay("older")
 
@@ -213,7 +213,7 @@ class OldEtcd(ClusterTest):
         wait_until("status shows them", lambda: self.keepers("older") >= {"h8", "h9", "h10"})
         guest = wait_until("it says why", lambda: "etcd is older" in (
             guest := self.cluster.guest("older"))["reason"] and guest)
-        self.assertProblem(request("GET", guest["url"] + "/balance/1"), 503)
+        self.assertProblem(get_after_a_restart(guest["url"] + "/balance/1"), 503)
 
     def test_no_other_tenant_takes_the_name_of_a_guest_that_is_newer_than_the_copy(self):
         self.deploy_newer()

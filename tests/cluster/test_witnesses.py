@@ -2,7 +2,7 @@
 
 import faults
 from going_back import GoingBack
-from harness import request, tercet, wait_until, wasm
+from harness import get_after_a_restart, tercet, wait_until, wasm
 
 TRANSFER = {"from": 0, "to": 1, "amount": 1}
 
@@ -46,7 +46,7 @@ class Witnesses(GoingBack):
 
     def assert_waits_for_the_archive(self, words="older than its archive"):
         self.await_reason("shop", words)
-        self.assertProblem(request("GET", self.url + "/total"), 503)
+        self.assertProblem(get_after_a_restart(self.url + "/total"), 503)
 
     def test_former_seats_do_not_serve_under_an_old_etcd(self):
         self.copy("etcd")
@@ -95,7 +95,7 @@ class Witnesses(GoingBack):
         self.cluster.up()
 
         def is_removed_again():
-            reply = request("GET", self.url + "/total")
+            reply = get_after_a_restart(self.url + "/total")
             self.assertProblem(reply, 404 if reply.status == 404 else 503)
             return reply.status == 404
         wait_until("it is removed again", is_removed_again)
@@ -123,7 +123,7 @@ class Witnesses(GoingBack):
         cluster.await_exit(*(node for node in nodes if node.startswith("h")))
         for words in (("deploy", "shop", wasm("payments")), ("restore", "shop", cluster.folder / "backup")):
             self.assertRefused(cluster.run(*words, check=False), "tercet rebuild")
-        self.assertProblem(request("GET", self.url + "/total"), 503)
+        self.assertProblem(get_after_a_restart(self.url + "/total"), 503)
         self.rebuild()
         self.pay()
         cluster.deploy("till")
