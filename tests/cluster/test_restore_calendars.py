@@ -1,9 +1,10 @@
 """One machine's calendar decides nothing in a restore."""
 
 import os
+import time
 from unittest import mock
 
-from harness import BUILD, fresh_key, request, wait_until, wasm
+from harness import BUILD, PATIENCE, fresh_key, request, wait_until, wasm
 from notifier_cases import Merchant
 from tills import TillTest
 
@@ -36,6 +37,25 @@ class WrongCalendars(TillTest):
         self.put_two_days_ahead("c1", "g1", "h1", "h2", "h3")
         cluster.run("restore", "shop", "--from-archive")
         self.assertEqual((self.charge(1, key).status, self.bank.arrivals), (502, [1]))
+
+    def test_a_slow_archiver_does_not_make_a_restore_go_back_too_little(self):
+        cluster = self.start(hosts=3, gateways=1, archivers=1)
+        self.put_two_days_ahead("c1", "g1", "h1", "h2", "h3")
+        cluster.deploy("till", "payments", "--retention-hours=1", "--rate-limit=100", "--bandwidth-mib=64")
+        self.assertEqual(self.pay(), 1)
+        time.sleep(2)  # The moment lies clear of both payments.
+        moment = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 2 * 24 * 3600))
+        time.sleep(2)
+        self.pay()
+
+        def snapshots():
+            return cluster.metrics("a1")["tercet_archiver_snapshots_total"]
+        before = snapshots()
+        wait_until("the archiver has a later snapshot", lambda: cluster.insist(
+            "till", "POST", "/nothing", bytes(2 << 20), timeout=PATIENCE) and snapshots() > before, 5 * PATIENCE)
+        with mock.patch.dict(os.environ, LD_PRELOAD=str(BUILD / "tests/cluster/libcalendar_ahead.so")):
+            cluster.run("restore", "till", "--until", moment, "--replace")
+        self.assertEqual(self.pay(), 2)
 
     def leave_a_call_open(self):
         """Returns the key of its order."""
