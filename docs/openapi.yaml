@@ -1105,6 +1105,7 @@ components:
         shard: {$ref: "#/components/schemas/Shard"}
         former_tenant: {type: string, description: "For a restore by the operator that names no tenant."}
         doubt_left_s: {type: [number, "null"], description: "For a restore that continues a fork: how long it still doubts unknown keys."}
+        salvaged: {type: string, description: "For a restore: as in the backup. The operator's restore replaces the guest of this instance, if a forced recovery holds it."}
         former_name: {type: string, description: "Of the guest that was backed up. What was withdrawn from it stays withdrawn."}
         caller_token_hash: {type: string, description: "For a restore that gives no token. SHA-256, in hex."}
         public_only: {type: array, items: {type: string}, description: "For a restore: the allowed origins that lead only to public addresses."}

@@ -117,6 +117,22 @@ class ForcedRecoveries(GoingBack, SiteTest):
             log.write_bytes(bytes(log.stat().st_size))
         self.assertForks(self.recover())
 
+    def test_an_earlier_backup_does_not_replace_a_guest_whose_recovery_was_interrupted(self):
+        cluster, self.key = self.start(hosts=4), fresh_key()
+        self.open_shop("shop", "--tenant=ann", bank_honours_keys=False)
+        self.charge(1)
+        cluster.run("backup", "shop", file := cluster.folder / "nightly")
+        first = self.charge(2, self.key)
+        cluster.down()
+        self.wipe("archive")
+        cluster.up()
+        for step in ("recover", "salvage"):
+            wait_until(step, lambda step=step: cluster.admin("c1", "POST", f"/v1/guests/shop/{step}").status == 204)
+        self.assertRefused(cluster.run("restore", "shop", file, check=False), "already exists")
+        cluster.run("recover", "shop", "--force")
+        cluster.run("calls", "shop", "--release")
+        self.assertEqual((self.charge(2, self.key).body, self.bank.arrivals), (first.body, [1, 2]))
+
     def test_nothing_makes_a_guest_serve_whose_fork_has_yet_to_start(self):
         self.leave_one_seat(is_old=True)
         self.wipe("archive")

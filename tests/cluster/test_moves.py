@@ -66,7 +66,7 @@ class Moves(TillTest):
     def test_a_refused_stop_ends_the_hold_of_one_that_was_killed(self):
         self.open_till()
         self.cluster.admin("c1", "PUT", "/v1/guests/till/review", {})
-        self.assertRefused(self.cluster.run(*self.stop[:-1], self.cluster.folder / "no/file", check=False), "cannot write")
+        self.stop_onto_a_full_disk("till")
         self.assertEqual(self.pay(), 2)
 
     def test_a_second_stop_takes_the_hold_over_and_the_first_is_refused(self):
@@ -141,8 +141,14 @@ class Moves(TillTest):
         self.open_till()
         self.cluster.run(*self.stop)
         self.cluster.run("restore", "till", "--from-archive")
+        for decision in ("--release", "--accept-keys"):
+            self.cluster.run("calls", "till", decision)
         self.assertEqual(self.pay(), 2)
         self.assertRefused(self.go_on("copy"), "restored already, as till")
+        self.cluster.run(*self.stop[:-1], later := self.file.with_name("later"))
+        self.assertRefused(self.go_on(), "restored already, as till")
+        self.cluster.run("restore", "till", later, "--continue")
+        self.assertEqual(self.pay(), 3)
 
     def test_the_archive_gives_a_fork_after_the_file_was_continued(self):
         cluster = self.start(hosts=7, archivers=1)

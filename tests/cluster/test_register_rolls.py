@@ -2,8 +2,9 @@
 
 import faults
 from going_back import GoingBack
-from harness import tercet, wait_until
+from harness import BUILD, tercet, wait_until
 from test_rolling_upgrade import LAST_RELEASE
+from tills import TillTest
 
 
 class RegisterRolls(GoingBack):
@@ -84,3 +85,27 @@ class RegisterRolls(GoingBack):
         tercet("status", "--cluster", self.ann)
         cluster.run("token", "ann", "--revoke")
         self.check()
+
+
+class RollsBack(TillTest):
+    def lead_with(self, build):
+        cluster = self.cluster
+        cluster.kill("c1")
+        cluster.up(nodes_build=build)
+        cluster.await_whole()
+        wait_until("the leader has written to etcd", lambda: cluster.run(
+            "token", "ann", "--out", cluster.folder / "ann.json", check=False).returncode == 0)
+
+    def test_the_archive_gives_the_namesake_that_the_last_release_started_later(self):
+        cluster = self.start(nodes_build=LAST_RELEASE, hosts=4, archivers=3)
+        cluster.deploy("till")
+        self.pay()
+        self.lead_with(BUILD)
+        self.lead_with(LAST_RELEASE)
+        cluster.run("stop", "till", "--yes")
+        cluster.deploy("till")
+        self.assertEqual([self.pay(), self.pay()], [1, 2])
+        cluster.run("stop", "till", "--yes")
+        self.lead_with(BUILD)
+        cluster.run("restore", "till", "--from-archive", "--accept-loss")
+        self.assertEqual(self.pay(), 3)

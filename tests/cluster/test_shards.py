@@ -75,6 +75,8 @@ class Routing(ServiceTest):
         self.ask(kept, "h")
         self.assertEqual(cluster.insist("", "POST", "", "h", {"Host": "pay.example", "Merchant": kept}).status, 200)
         self.assertIn("shop lacks shop.0", cluster.run("status").stdout)
+        self.assertRefused(cluster.run("caller-token", "shop", "--close", check=False), "lacks shop.0", "repeat this")
+        wait_until("the other is closed", lambda: self.try_once("shop", {"Merchant": kept}).status == 401)
         for name in "shop", "shop.0":
             self.assertRefused(cluster.run("deploy", name, wasm("scribe"), check=False), "another guest or service")
 
@@ -166,6 +168,17 @@ class Commands(ServiceTest):
         cluster.run("stop", "shop", "--yes")
         cluster.run("restore", "staging", backup)
         self.assertEqual(self.homes("staging"), homes)
+
+    def test_a_restore_does_not_take_the_guest_that_had_a_services_name_before(self):
+        cluster = self.start(hosts=12, archivers=1)
+        for flags in (), ("--shards=2", "--shard-by=Merchant"):
+            cluster.run("deploy", "shop", wasm("scribe"), *flags)
+            cluster.run("backup", "shop", backup := cluster.folder / "backup")
+            cluster.run("stop", "shop", "--yes")
+        self.assertRefused(cluster.run("restore", "shop", backup, check=False), "either may be meant")
+        self.assertRefused(cluster.run("restore", "shop", "--from-archive", check=False), "--shards")
+        cluster.run("restore", "shop", "--from-archive", "--shards=2")
+        self.assertEqual(self.names(), ["shop.0", "shop.1"])
 
 
 class Faults(ServiceTest):

@@ -28,6 +28,18 @@ class UsedFiles(SiteTest):
         self.start(hosts=3)
         self.assertGivesAFork()
 
+    def test_the_archive_gives_a_fork_though_only_another_cluster_saw_the_file_used(self):
+        self.stop_shop(archivers=1)
+        first = self.cluster
+        self.start(hosts=3, archivers=1).run("restore", "shop", self.file)
+        for decision in ("--release", "--accept-keys"):
+            self.cluster.run("calls", "shop", decision)
+        self.assertEqual(self.charge(1, key := fresh_key()).status, 200)
+        self.cluster = first
+        first.run("restore", "shop", "--from-archive")
+        self.assertProblem(self.charge(1, key), 423)
+        self.assertEqual(self.bank.arrivals, [1])
+
     def test_a_lost_etcd_without_archivers_continues_no_file(self):
         self.stop_shop(archivers=0)
         self.continue_a_copy()

@@ -28,9 +28,11 @@ class RivalCommands {
       Nemesis nemesis(run_);
       constexpr std::array kScenes = {&RivalCommands::race, &RivalCommands::race,
                                       &RivalCommands::be_refused, &RivalCommands::move};
-      (this->*run_.random.pick(kScenes))(nemesis);
+      const auto scene = run_.random.pick(kScenes);
+      (this->*scene)(nemesis);
       nemesis.heal();
       bring_back();
+      if (hold() == Hold::kReview) adopt_the_fork(scene == &RivalCommands::move);
     }
     shoppers_.order(5, 200ms);
     shoppers_.check(*listed(), Instant::max());
@@ -250,6 +252,19 @@ class RivalCommands {
     start_both();
     disturb(nemesis);
     insist("a move", start_both, [&] { return listed().has_value(); });
+  }
+
+  // The archive has won a move's race with the file. This fork lacks nothing, so its ledger must
+  // pass the same checks as a continuation's.
+  void adopt_the_fork(bool follows_a_move) {
+    if (!follows_a_move) run_.narration.violation("the archive gave a fork for no reason");
+    review();
+    shoppers_.allow_calls_of(*listed());
+    insist(
+        "accepting keys", [&] { change_hold(controller::HoldChange::accept_keys()); },
+        [&] {
+          return run_.census.find(*listed())->spec.archive.value.doubts_keys_until == WallTime{};
+        });
   }
 
   // Forks race with stops and continuations. Whichever guest is left, no repeat may charge again.

@@ -23,7 +23,8 @@ Shoppers::Shoppers(Simulation& run) : run_(run), random_(run.random.fork()) {
                              const auto& done) {
     Order& order = order_of(call);
     const uint64_t token = order.order.token;
-    if (spec.archive.value.restored_as == RestoredAs::kFork && !order.is_approved)
+    if (spec.archive.value.restored_as == RestoredAs::kFork && !order.is_approved &&
+        spec.id != released_)
       run_.narration.violation("a fork charges order {:x} unasked", token);
     run_.narration.say("order {:x} is charged under {:x}", token, call.key.low);
     if (!order.charged_under) order.charged_at = run_.world.scheduler.now();

@@ -28,6 +28,8 @@ class Shoppers {
   void repeat_all();
   // Decides the calls that are held. True once the fork may be released.
   bool review(gateway::Gateway& gateway, GuestId fork);
+  // That fork has been released, and its later calls are new.
+  void allow_calls_of(GuestId fork) { released_ = fork; }
   // Each order must have had its reply, or else be refused as one that the original may have taken.
   void await_answers();
   // The same, and no call may have ended as unknown without being sent.
@@ -55,6 +57,7 @@ class Shoppers {
   Simulation& run_;
   Random random_;
   std::deque<Order> orders_;
+  std::optional<GuestId> released_;
 };
 
 }  // namespace tercet::sim

@@ -83,6 +83,7 @@ BackupFile BackupFile::of(const GuestSpec& spec, Bytes wasm, Bytes state) {
   if (calls.reply_timeout) settings.partners.reply_timeout_s = to_seconds(*calls.reply_timeout);
   Provenance provenance{spec.tenant, spec.caller_token_hash, calls.public_only};
   provenance.former_name = spec.name;
+  if (spec.archive.value.hold == Hold::kSalvage) provenance.salvaged = instance_of(spec);
   for (const GuestSecret& secret : spec.secrets.value) provenance.secrets.push_back(secret.label());
   return {std::move(settings), std::move(provenance), std::move(wasm), std::move(state)};
 }

@@ -173,9 +173,10 @@ struct Provenance {
   std::string encrypted_secrets;         // In hex. Only the cluster that wrote them has the key.
   std::string former_name;
   std::optional<double> doubt_left_s;  // See common/model/doubt_of_keys.h.
+  std::string salvaged;                // The instance of a guest that was under Hold::kSalvage.
 
   TERCET_FIELDS(former_tenant, caller_token_hash, public_only, secrets, encrypted_secrets,
-                former_name, doubt_left_s)
+                former_name, doubt_left_s, salvaged)
 };
 
 // Bytes that wait on an admin port to be downloaded.

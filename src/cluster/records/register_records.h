@@ -51,13 +51,14 @@ struct SuccessionRecord {
   GuestId last_whole;   // The last guest that was archived to the end of its log. Zero if none.
 
   // The rest is known once it has stopped.
+  uint64_t end_number = 0;  // From the same count as `number`. The lowest are forgotten first.
   std::string set;
   bool was_starting = false;                // It had taken no input when the stop began.
   std::optional<FinalBackup> final_backup;  // Of the last generation that had one.
 
   bool is_live() const { return stage == Stage::kLive; }
-  TERCET_FIELDS(name, tenant, guest, generation, stage, number, last_whole, set, was_starting,
-                final_backup)
+  TERCET_FIELDS(name, tenant, guest, generation, stage, number, last_whole, end_number, set,
+                was_starting, final_backup)
 };
 
 }  // namespace tercet::cluster

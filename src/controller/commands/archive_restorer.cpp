@@ -248,9 +248,10 @@ RestoreVerdict ArchiveRestorer::judge(const Job& job) const {
   const ArchiveRestore& order = job.order;
   const GuestSpec& last = attempt.replayed();
   // A guest that has moved on from a file has left this succession's head behind.
-  const bool has_moved = parts_.successions.has_moved(attempt.succession(), attempt.last_started());
+  const bool may_have_moved =
+      parts_.successions.may_have_moved(attempt.succession(), attempt.last_started());
   RestoreVerdict verdict =
-      judge_restore({.reaches_head = attempt.has_quorum() && !order.until && !has_moved,
+      judge_restore({.reaches_head = attempt.has_quorum() && !order.until && !may_have_moved,
                      .has_every_reply = last.archive.value.holds_replies ||
                                         parts_.stopper.is_archived(attempt.succession(), last.id),
                      .is_chosen_moment = order.until && attempt.has_quorum(),

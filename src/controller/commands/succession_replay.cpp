@@ -132,11 +132,14 @@ bool SuccessionReplay::never_served(const archive::SuccessionSummary& summary,
 Outcome<> SuccessionReplay::choose_succession(const Listings& answers) {
   const archive::SuccessionSummary* newest = nullptr;
   ArchiverAddress holder;
-  // The register has the order of those that are recent, and needs no calendar for it.
-  const auto rank = [&](const archive::SuccessionSummary& summary) {
-    const Successions::Record* record = successions_.find(summary.succession);
-    const uint64_t number = record && !record->name.empty() ? record->number : 0;
-    return std::tuple(number, summary.born, summary.replayable);
+  // The register has the order of those that are recent, and needs no calendar for it. But it has
+  // no number for one that a leader of format 5 started, however recently.
+  const auto rank = [&](const archive::SuccessionSummary& own,
+                        const archive::SuccessionSummary& rival) {
+    const Successions::Record* record = successions_.find(own.succession);
+    const Successions::Record* rivals = successions_.find(rival.succession);
+    const bool is_in_order = record && !record->name.empty() && (!rivals || rivals->number > 0);
+    return std::tuple(is_in_order ? record->number : 0, own.born, own.replayable);
   };
   for (const auto& [archiver, summaries] : answers) {
     if (order_.succession && std::ranges::count(summaries, *order_.succession,
@@ -145,7 +148,7 @@ Outcome<> SuccessionReplay::choose_succession(const Listings& answers) {
     for (const archive::SuccessionSummary& each : summaries) {
       if ((!order_.by.tenant.empty() && each.tenant != order_.by.tenant) ||
           each.succession != order_.succession.value_or(each.succession) ||
-          (newest && rank(each) <= rank(*newest))) {
+          (newest && rank(each, *newest) <= rank(*newest, each))) {
         continue;
       }
       if (!order_.succession && never_served(each, archiver, answers)) continue;
@@ -155,6 +158,13 @@ Outcome<> SuccessionReplay::choose_succession(const Listings& answers) {
   }
   if (!newest) {
     return refuse(Refusal::Kind::kNotFound, "no archiver that answered has a guest named {}",
+                  order_.name);
+  }
+
+  if (!order_.succession && !order_.until && successions_.has_later_service(newest->succession)) {
+    return refuse(Refusal::Kind::kInvalid,
+                  "{} was last the name of a service: give its number of --shards, or --until for "
+                  "the guest that had the name before",
                   order_.name);
   }
 

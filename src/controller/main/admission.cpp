@@ -337,8 +337,8 @@ Outcome<Deployment> admit(ByteView body, const Applicant& applicant,
   if (!deployment) return refuse(Kind::kInvalid, "{}", deployment.error().message);
   if (asked.caller_token.empty()) deployment->spec.caller_token_hash = provenance.caller_token_hash;
   if (origin) {
-    deployment->file = {applicant.tenant.value_or(provenance.former_tenant),
-                        provenance.former_name};
+    deployment->file = {applicant.tenant.value_or(provenance.former_tenant), provenance.former_name,
+                        provenance.salvaged};
     for (const GuestSecret& given : deployment->spec.secrets.value)
       deployment->file->given_secrets.insert(given.label());
     const Result<> restored =

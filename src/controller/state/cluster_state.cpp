@@ -295,8 +295,10 @@ void ClusterState::revise(GuestRecord record, Assignment assignment, ByteView to
   // Or its hosts would take this etcd for an old one.
   note_ended_upgrade(record.spec, last_ended_upgrade(guest.record.spec));
   if (record.upgrade_id != guest.record.upgrade_id ||
+      record.spec.revision != guest.record.spec.revision ||
       record.spec.caller_token_hash != guest.record.spec.caller_token_hash) {
-    // That stop will be refused, and its command can no longer end the hold.
+    // A stop's backup may lack this change. That stop will be refused, and its command can no
+    // longer end the hold.
     Hold& hold = record.spec.archive.value.hold;
     if (!std::exchange(record.holder, {}).empty() && !awaits_user(hold)) hold = Hold::kNone;
   }

@@ -42,6 +42,7 @@ using Done = std::function<void(Outcome<T>)>;
 struct BackupSource {
   std::string tenant;  // Those of the guest that was backed up.
   std::string name;
+  std::string salvaged;                 // See api::Provenance.
   std::set<std::string> given_secrets;  // The labels of those that are not the file's.
 };
 

@@ -23,15 +23,15 @@ void Successions::index(GuestId id, const std::optional<Record>& record) {
     const Record& was = old.mapped();
     unended_.erase({was.name, id});
     ending_.erase(id);
-    ended_[was.tenant].erase({was.number, id});
+    ended_[was.tenant].erase({was.end_number, id});
     if (was.final_backup) by_final_state_.erase(was.final_backup->state);
   }
   if (!record) return;
   all_[id] = *record;
-  last_number_ = std::max(last_number_, record->number);
+  last_number_ = std::max({last_number_, record->number, record->end_number});
   if (record->stage == Stage::kEnding) ending_.insert(id);
   if (record->stage == Stage::kEnded) {
-    ended_[record->tenant].emplace(record->number, id);
+    ended_[record->tenant].emplace(record->end_number, id);
   } else {
     unended_.emplace(record->name, id);
   }
@@ -102,10 +102,18 @@ bool Successions::has_final_backup(const std::string& state,
   return id && (!tenant || *tenant == find(*id)->tenant);
 }
 
-bool Successions::has_moved(GuestId succession, uint64_t generation) const {
+bool Successions::may_have_moved(GuestId succession, uint64_t generation) const {
   const Record* record = find(succession);
-  return record && record->final_backup && record->final_backup->has_moved &&
-         record->final_backup->generation >= generation;
+  return record && record->final_backup && record->final_backup->generation >= generation;
+}
+
+bool Successions::has_later_service(GuestId succession) const {
+  const Record* own = find(succession);
+  if (!own || own->name.empty()) return false;
+  return std::ranges::any_of(all_, [&, first = Shard::name_of(own->name, 0)](const auto& each) {
+    const Record& other = each.second;
+    return other.name == first && other.tenant == own->tenant && other.number > own->number;
+  });
 }
 
 // Starting.
@@ -209,9 +217,14 @@ void Successions::end(const Guest& guest, const Ending& ending) {
   record.was_starting = ending.was_starting;
   if (ending.is_archived_to_its_end) record.last_whole = spec.id;
   // Two guests may end in the same state, if one went on from the other's file and did nothing.
-  if (!ending.final_state.empty() && !find_by_final_state(ending.final_state))
+  Record earlier{.tenant = spec.tenant, .stage = Stage::kEnded, .end_number = last_number_ + 1};
+  if (!ending.final_state.empty() && !find_by_final_state(ending.final_state)) {
+    earlier.final_backup = record.final_backup;
     record.final_backup = {ending.final_state, record.generation};
+  }
   finish(succession_of(spec), std::move(record));
+  // An earlier generation's file must still be refused. No succession has a later guest's id.
+  if (earlier.final_backup && spec.id != succession_of(spec)) write(spec.id, earlier);
 }
 
 void Successions::give_up(GuestId succession) {
@@ -224,8 +237,10 @@ void Successions::give_up(GuestId succession) {
 void Successions::finish(GuestId id, Record record) {
   const bool is_sealed_with_it = record.set.empty() || record.set == register_.label().keepers;
   record.stage = is_sealed_with_it ? Stage::kEnded : Stage::kEnding;
+  record.end_number = last_number_ + 1;
   write(id, record);
   prune(record.tenant);
+  TERCET_CHECK(find(id));  // The archivers learn of a stop only from its record.
 }
 
 void Successions::tick() {

@@ -49,8 +49,11 @@ class Successions {
   Result<> check_is_live(const GuestSpec& spec) const;
   // Whether a guest was stopped with that state. With a `tenant`, only its own count.
   bool has_final_backup(const std::string& state, const std::optional<std::string>& tenant) const;
-  // Whether the guest of that generation has gone on from a file.
-  bool has_moved(GuestId succession, uint64_t generation) const;
+  // Whether the guest of that generation left a final backup. No register hears of a file that is
+  // restored on another cluster, so one that was not seen to be used may have been.
+  bool may_have_moved(GuestId succession, uint64_t generation) const;
+  // Whether its name has since been that of a service with shards.
+  bool has_later_service(GuestId succession) const;
 
   // Whether the register can take the name of a guest that is about to be listed. `replaced` goes
   // when it comes.
@@ -84,7 +87,7 @@ class Successions {
   std::map<GuestId, Record> all_;
   std::set<std::pair<std::string, GuestId>> unended_;  // By name.
   std::set<GuestId> ending_;
-  std::map<std::string, std::set<std::pair<uint64_t, GuestId>>> ended_;  // By tenant and number.
+  std::map<std::string, std::set<std::pair<uint64_t, GuestId>>> ended_;  // By tenant, in order.
   std::map<std::string, GuestId> by_final_state_;
   uint64_t last_number_ = 0;
   // Those that this leader has listed from a final backup. Only of these is it sure that they have

@@ -67,11 +67,14 @@ void add_caller_token(Command root) {
                "FILE has a token that callers once used. Let them repeat what they sent with it");
   cluster_order(command, [&](const client::Cluster& cluster) {
     std::optional<Result<std::string>> token;
-    return summarize_guest_or_shards(cluster, options.name, [&](const Target& each) {
-      CallerTokenArguments its = options;
-      its.name = each.name;
-      return change(cluster, its, token);
-    });
+    return summarize_guest_or_shards(
+        cluster, options.name,
+        [&](const Target& each) {
+          CallerTokenArguments its = options;
+          its.name = each.name;
+          return change(cluster, its, token);
+        },
+        Needs::kAllShards);
   });
 }
 

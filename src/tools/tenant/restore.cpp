@@ -188,6 +188,14 @@ Result<> restore_service(const client::Cluster& cluster, const RestoreArguments&
                         });
 }
 
+// FILE.0 may also be an older copy of FILE, which a tool that rotates files has renamed.
+bool is_backup_of_first_shard(const std::string& path, const RestoreArguments& options) {
+  if (!std::filesystem::exists(path)) return false;
+  if (!std::filesystem::exists(options.file)) return true;
+  const Result<api::BackupFile> backup = read_backup(path, options.password);
+  return backup && backup->settings.shard;
+}
+
 Result<> run_restore(const std::function<Result<client::Cluster>()>& open, const Command& command,
                      RestoreArguments options) {
   TERCET_TRY(options.partners.read(options.chosen.partners));
@@ -210,8 +218,13 @@ Result<> run_restore(const std::function<Result<client::Cluster>()>& open, const
       return fail("--force goes with --from-archive, --site or --continue");
     TERCET_TRY(options.secrets.read_caller_token(options.chosen.caller_token));
     TERCET_TRY(options.password.read());
-    const bool is_service = !std::filesystem::exists(options.file) &&
-                            std::filesystem::exists(Shard::name_of(options.file, 0));
+    const std::string of_first_shard = Shard::name_of(options.file, 0);
+    const bool is_service = is_backup_of_first_shard(of_first_shard, options);
+    if (is_service && std::filesystem::exists(options.file)) {
+      return fail(
+          "both {} and a shard's backup {} exist, and either may be meant: rename the other",
+          options.file, of_first_shard);
+    }
     return open().and_then([&](const client::Cluster& cluster) {
       return is_service ? restore_service(cluster, options) : restore(cluster, options);
     });

@@ -79,9 +79,10 @@ void add_secret(Command root) {
   add_json_flag(command, options.json);
   cluster_action(command, [&](const client::Cluster& cluster) {
     std::optional<api::NamedSecret> secret;
-    return for_guest_or_shards(cluster, options.guest, [&](const Target& each) {
-      return run_secret(cluster, options, each.name, secret);
-    });
+    return for_guest_or_shards(
+        cluster, options.guest,
+        [&](const Target& each) { return run_secret(cluster, options, each.name, secret); },
+        options.action == "list" ? Needs::kListedShards : Needs::kAllShards);
   });
 }
 

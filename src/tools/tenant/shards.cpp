@@ -44,13 +44,14 @@ std::string describe_missing_shards(const std::vector<api::GuestView>& guests) {
 }
 
 Result<> for_guest_or_shards(const client::Cluster& cluster, const std::string& name,
-                             const std::function<Result<>(const Target&)>& act) {
+                             const std::function<Result<>(const Target&)>& act, Needs needs) {
   Result<> done = act({name});
   if (done || done.error().message.find(api::kNoSuchGuest + name + ':') == std::string::npos)
     return done;
   const auto shards = shards_of(cluster, name);
   if (!shards || shards->empty()) return done;
-  fmt::print(stderr, "{}", describe_missing_shards(*shards));
+  const std::string missing = describe_missing_shards(*shards);
+  fmt::print(stderr, "{}", missing);
   for (const api::GuestView& shard : std::views::reverse(*shards)) {
     done = act({shard.name, shard.name.substr(name.size())});
     std::fflush(stdout);
@@ -58,15 +59,19 @@ Result<> for_guest_or_shards(const client::Cluster& cluster, const std::string& 
     return fail("{}: {}{}", shard.name, done.error().message,
                 &shard == &shards->back() ? "" : ". Only the shards with higher numbers are done");
   }
-  return {};
+  if (missing.empty() || needs == Needs::kListedShards) return {};
+  return fail(
+      "that is done only for the shards that are there. One that is restored will lack this "
+      "change, and may have a withdrawn token or secret: then repeat this with that shard's name");
 }
 
 Result<std::string> summarize_guest_or_shards(
     const client::Cluster& cluster, const std::string& name,
-    const std::function<Result<std::string>(const Target&)>& act) {
+    const std::function<Result<std::string>(const Target&)>& act, Needs needs) {
   std::vector<std::string> summaries;
   const auto add = [&](std::string summary) { summaries.push_back(std::move(summary)); };
-  return for_guest_or_shards(cluster, name, [&](const Target& each) { return act(each).map(add); })
+  return for_guest_or_shards(
+             cluster, name, [&](const Target& each) { return act(each).map(add); }, needs)
       .map([&] { return fmt::to_string(fmt::join(summaries, "\n")); });
 }
 

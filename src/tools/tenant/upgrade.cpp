@@ -95,18 +95,22 @@ Result<> upgrade(const client::Cluster& cluster, const UpgradeArguments& options
   const Result<Bytes> wasm = options.file.empty() ? Bytes() : read_file(options.file);
   TERCET_TRY(wasm);
   if (wasm->empty() && !options.file.empty()) return fail("{} is empty", options.file);
-  return for_guest_or_shards(cluster, options.name, [&](const Target& each) -> Result<> {
-    const Result<api::GuestView> guest = upgrade_with_token(cluster, each.name, *request, *wasm);
-    TERCET_TRY(guest);
-    warn_if_without_standby(*guest, stderr);
-    if (options.json) {
-      print_json(*guest);
-    } else {
-      fmt::print("{} is upgraded, and serves revision {} at {}\n", guest->name, guest->revision,
-                 guest->url);
-    }
-    return {};
-  });
+  return for_guest_or_shards(
+      cluster, options.name,
+      [&](const Target& each) -> Result<> {
+        const Result<api::GuestView> guest =
+            upgrade_with_token(cluster, each.name, *request, *wasm);
+        TERCET_TRY(guest);
+        warn_if_without_standby(*guest, stderr);
+        if (options.json) {
+          print_json(*guest);
+        } else {
+          fmt::print("{} is upgraded, and serves revision {} at {}\n", guest->name, guest->revision,
+                     guest->url);
+        }
+        return {};
+      },
+      Needs::kAllShards);
 }
 
 }  // namespace

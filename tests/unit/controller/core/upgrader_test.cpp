@@ -55,6 +55,17 @@ TEST_F(Upgrading, KeepsTheOldModuleUntilNoReplicaCanNeedIt) {
   EXPECT_TRUE(stores("new module"));
 }
 
+TEST_F(Upgrading, ThatTakesOverAmidAStopHasThatStopRefused) {
+  const Answer answer = order("one", "new module");
+  HoldChange hold = HoldChange::begin(Hold::kStopping);
+  hold.to = "mover";
+  ASSERT_TRUE(ask([&](auto done) { leader().change_hold("shop", hold, done); }));
+  end("");
+  ASSERT_TRUE(await(answer));
+  EXPECT_FALSE(ask([&](auto done) { leader().stop("shop", {}, done, {}, {.holder = "mover"}); }));
+  EXPECT_EQ(record("shop").spec.archive.value.hold, Hold::kNone);
+}
+
 // As for a moment after a rebuild, when the cluster has yet to take its format again.
 TEST_F(Upgrading, NeverLowersTheFormatOfAGuestsSettings) {
   ASSERT_EQ(shop.format, Format{known_formats().newest});
