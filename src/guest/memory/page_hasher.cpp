@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "common/base/probe.h"
 #include "common/base/xxh3.h"
 
 namespace tercet::memory {
@@ -21,6 +22,8 @@ Digest PageHasher::page(PageId id, const void* content) const {
 }
 
 Digest PageHasher::bytes(ByteView content) const {
+  for (size_t left = content.size() >> 16; left > 0; --left)
+    TERCET_PROBE("memory: hashed 64 KiB that are not paged");
   const XXH128_hash_t hash =
       XXH3_128bits_withSecret(content.data(), content.size(), secret_.data(), secret_.size());
   return {hash.low64, hash.high64};

@@ -1,25 +1,14 @@
-// Many open calls stall no guest. The tests of a host's work compare two amounts of this thread's
-// CPU time, whose ratio the bug changes many times over.
-#include <ctime>
-
+// Many open calls stall no guest. A host's work is counted by probes.
+#include "common/base/probe.h"
 #include "unit/guest/replica/driver.h"
 
 namespace tercet::replica {
 namespace {
 
-Duration least_cpu_time_of(const std::function<void()>& work) {
-  const auto used = [] {
-    timespec time{};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-    return time.tv_sec * 1s + time.tv_nsec * 1ns;
-  };
-  Duration least = Duration::max();
-  for (int run = 0; run < 3; ++run) {
-    const Duration before = used();
-    work();
-    least = std::min<Duration>(least, used() - before);
-  }
-  return least;
+uint64_t count_in(const std::string& probe, const std::function<void()>& work) {
+  const uint64_t before = probe_count(probe);
+  work();
+  return probe_count(probe) - before;
 }
 
 TEST(ManyCalls, AreListedForANewGatewayInLinearTime) {
@@ -28,10 +17,10 @@ TEST(ManyCalls, AreListedForANewGatewayInLinearTime) {
   driver.send({"/call/" + std::to_string(kCalls), "http://bank.test/"});
   driver.run_for(10s);
   ASSERT_EQ(driver.outputs_of(OutputKind::kCall).size(), kCalls);
-  const auto list = [&] { driver.replica().open_outputs(); };
-  const Duration with_no_results = least_cpu_time_of(list);
   for (uint64_t call = 2; call <= kCalls; ++call) driver.deliver(CallResult{call, {200}});
-  EXPECT_LT(least_cpu_time_of(list), 50 * with_no_results);
+  EXPECT_EQ(count_in("replica: looked whether an open call was answered",
+                     [&] { driver.replica().open_outputs(); }),
+            kCalls);
   EXPECT_EQ(std::ranges::count(driver.replica().open_outputs(), OutputKind::kCall, &Output::kind),
             1);
 }
@@ -43,11 +32,12 @@ TEST(ManyCalls, AreNotHashedForEachHeldSpan) {
                .headers = "X-Note: " + std::string(12'000, 'x') + "\r\n"});
   driver.run_for(10s);
   ASSERT_EQ(driver.outputs_of(OutputKind::kCall).size(), 1000);
-  const Duration of_a_snapshot = least_cpu_time_of([&] { driver.snapshot(); });
-  const Duration of_a_span = least_cpu_time_of([&] {
+  const std::string hashed = "memory: hashed 64 KiB that are not paged";
+  EXPECT_GE(count_in(hashed, [&] { driver.snapshot(); }), 1000 * 12'000 >> 16);
+  const uint64_t of_a_span = count_in(hashed, [&] {
     driver.replica().hold({driver.now(), driver.now() + 8ms});
   });
-  EXPECT_LT(of_a_span, of_a_snapshot / 8);
+  EXPECT_EQ(of_a_span, 0);
 }
 
 TEST(ManyCalls, HoldRequestsNoLongerUnderAStandingWait) {
