@@ -75,8 +75,9 @@ class Payers:
             self.running.append(self.pool.submit(self.pay, self.payments[-1]))
 
     def pay(self, payment):
-        payment.reply = self.ask(payment.order)
-        payment.answered = time.monotonic()
+        reply = self.ask(payment.order)
+        payment.answered = time.monotonic()  # First, since another thread reads it once it sees the reply.
+        payment.reply = reply
 
     def ask(self, order):
         """Repeats the request until it has a state: under a new key only if a crash has cut it short."""
