@@ -20,14 +20,12 @@ class PlannedMove {
     drained_ = std::move(drained);
     deadline_ = now + kDrainPatience;
   }
-  void cancel() {
+  // The guest serves on. But it may still move at any moment, and with no second drain if this
+  // gateway hears of that late.
+  void put_off() {
     sequencer_.set_handing_over(false);
     has_begun_ = false;
     drained_ = nullptr;
-  }
-  // As cancel(), but the guest may still move at any moment, with no second drain.
-  void put_off() {
-    cancel();
     is_put_off_ = true;
   }
   bool has_begun() const { return has_begun_; }

@@ -315,7 +315,7 @@ class GatewayRole final : public node::NodeRole {
   // The agent goes on offering the guests to others. Callers that nobody takes are drained again,
   // or they could send a call while this gateway leaves.
   void stay_for_calls(RealTime limit, const Task& then) {
-    for (const auto& [guest, name] : names_) gateway_.serve_until_moved(guest);
+    for (const auto& [guest, name] : names_) gateway_.resume(guest);
     await_calls([this] { return names_.empty(); }, limit,
                 [=, this] { drain_callers([=, this] { finish_calls(limit, then); }); });
   }

@@ -64,4 +64,13 @@ std::vector<ClaimedReplies::Claimant> ClaimedReplies::take_overdue(RealTime now)
   return overdue;
 }
 
+std::vector<ClaimedReplies::Claimant> ClaimedReplies::take_unadopted(Index epoch_start) {
+  std::vector<Claimant> unadopted;
+  for (auto next = claimants_.lower_bound(input_id(epoch_start, 0)); next != claimants_.end();
+       next = claimants_.erase(next)) {
+    unadopted.push_back(std::move(next->second));
+  }
+  return unadopted;
+}
+
 }  // namespace tercet::gateway

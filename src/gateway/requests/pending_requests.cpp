@@ -408,16 +408,22 @@ std::optional<RealTime> PendingRequests::oldest_sealed() const {
   return sealed_.empty() ? std::nullopt : std::optional(sealed_.front().since);
 }
 
-std::vector<ClaimedReplies::Claimant> PendingRequests::take_claimants(Index saved,
-                                                                      Duration timeout) {
+std::vector<ClaimedReplies::Claimant> PendingRequests::take_claimants(
+    const protocol::Sequencer& sequencer, Duration timeout) {
   std::vector<ClaimedReplies::Claimant> taken;
   for (Batch& batch : sealed_) {
-    for (size_t place = 0; place < batch.clients.size() && batch.id.index <= saved; ++place) {
+    const bool is_saved = batch.id.index <= sequencer.commit_index();
+    if (!is_saved && !claims_unsaved_inputs(sequencer.format())) break;
+    for (size_t place = 0; place < batch.clients.size(); ++place) {
       Client& client = batch.clients[place];
       if (!client.respond || client.token == kSiblingToken) continue;
       taken.push_back({input_id(batch.id.index, place), batch.since + timeout,
                        std::exchange(client.respond, nullptr)});
       --batch.waiting;
+      if (is_saved || client.size == 0) continue;
+      const SharedBytes& inputs = sequencer.log()[batch.id.index].inputs;
+      taken.back().unsaved = {inputs.slice(inputs.view().substr(client.offset, client.size)),
+                              client.await, client.arrival()};
     }
   }
   has_acknowledged_ |= !taken.empty();

@@ -105,9 +105,10 @@ class PendingRequests {
 
   // When the client that has waited longest was sealed.
   std::optional<RealTime> oldest_sealed() const;
-  // Removes the clients whose input is saved, but for siblings, which ask again.
+  // Removes the clients whose reply the next gateway can give, but for siblings, which ask again.
   // Each has `timeout` from its sealing. Followed by abandon_sealed().
-  std::vector<ClaimedReplies::Claimant> take_claimants(Index saved, Duration timeout);
+  std::vector<ClaimedReplies::Claimant> take_claimants(const protocol::Sequencer& sequencer,
+                                                       Duration timeout);
   // Their outcome is unknown: a recovery may yet deliver them.
   void abandon_sealed(RealTime sealed_before, ByteView reason);
 

@@ -70,11 +70,12 @@ class Stage : public testing::Test {
   }
 
   // In place of any other.
-  void start_gateway() {
+  void start_gateway(const std::string& machine = "g") {
     if (gateway_process) gateway_process->loop.stop();
     gateway.reset();
-    gateway_process = std::make_unique<sim::Process>(world, "g");
+    gateway_process = std::make_unique<sim::Process>(world, machine);
     const GatewayOptions options{.checkpoint_ages = ages,
+                                 .pass_on = pass_on,
                                  .place_call = [this](auto&&, auto&&, auto&&, CallHandler handler) {
                                    ++calls_placed;
                                    last_call = std::move(handler);
@@ -137,6 +138,7 @@ class Stage : public testing::Test {
   std::deque<Heard> answers;
   size_t calls_placed = 0;  // Nobody answers them.
   CallHandler last_call;
+  decltype(GatewayOptions::pass_on) pass_on;
 };
 
 }  // namespace tercet::gateway
