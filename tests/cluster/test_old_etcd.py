@@ -53,8 +53,10 @@ class OldEtcd(ClusterTest):
         self.cluster.deploy("newer", "payments", "--on", "h1,h4,h5")
         self.pay("newer")
         faults.await_checkpoint(self.cluster, "h4")
+        newer = self.cluster.guest("newer")["id"]
+        wait_until("each of its hosts has a snapshot", lambda: len(self.snapshots(newer)) == 3)
         self.pay("newer")
-        return self.cluster.guest("newer")["id"]
+        return newer
 
     def keepers(self, name):
         return {host["id"] for host in self.cluster.status()["hosts"]

@@ -27,7 +27,10 @@ class Standbys(ClusterTest):
             with fault(self.cluster, victim):
                 wait_until("it is replaced", lambda v=victim: v not in self.cluster.seats("load-1"))
                 self.load.await_replies()
-            self.assertIn(standby, self.cluster.seats("load-1"))
+            # One that looked slow at that moment is passed over, and votes on as the fourth seat.
+            guest = self.cluster.guest("load-1")
+            voters = [seat["host"] for seat in guest["replicas"] if not seat["learner"]]
+            self.assertIn(standby, voters + [guest["standby"]] * (guest["standby_state"] == "ready"))
         self.verify(max_pause="2s")
 
     def lose_a_host_with_no_copy(self):
