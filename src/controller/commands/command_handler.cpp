@@ -103,6 +103,8 @@ void CommandHandler::move(const std::string& name, const GatewayId& gateway, Don
   const Guest& guest = *found;
   if (guest.is_being_stopped) return done(is_being_stopped(name));
   if (!parts_.state.observe(parts_.health).takes_guests(gateway)) {
+    if (parts_.detector.may_yet_hear(Role::kGateway, gateway.value))
+      return done(refuse(Kind::kNotYet, "{} is silent just now: try again", gateway));
     return done(refuse(Kind::kNotFound, "no gateway {} is up: see `tercet status`", gateway));
   }
   if (!parts_.state.gateways().at(gateway).may_serve(guest.tenant())) {

@@ -145,6 +145,8 @@ Outcome<> RemovalGuard::check_another_could_lead(const std::string& node) const 
         (id == leader->id || detector.status_of(Role::kController, id).liveness == Liveness::kUp))
       return {};
   }
+  if (detector.may_yet_hear_any(Role::kController))
+    return refuse(Refusal::Kind::kNotYet, "a controller is silent just now: try again");
   return refuse(Refusal::Kind::kConflict,
                 "{} is the only controller that is up: start another first", node);
 }

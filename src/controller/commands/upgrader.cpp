@@ -223,6 +223,10 @@ Outcome<> Upgrader::check_room(const Guest& guest, const GuestSpec& next, bool b
                     lacks_memory ? more.memory_mib : more.mips, lacks_memory ? "MiB" : "mips");
     }
   }
+  const auto lack_of_hosts = [this](tl::unexpected<Refusal> refusal) {
+    if (!detector_.may_yet_hear_any(Role::kHost)) return refusal;
+    return refuse(Kind::kNotYet, "a host that may have room is silent just now: try again");
+  };
   placement::Footprint larger = state_.fleet().footprint(guest.id());
   larger.demand = start_of(next).demand;
   larger.growth = growth_of(next, guest.record.keys_went_to_disk);
@@ -231,10 +235,11 @@ Outcome<> Upgrader::check_room(const Guest& guest, const GuestSpec& next, bool b
                      (upgraded.asks_for_four_replicas.value && !next.asks_for_four_replicas.value);
   if (grows && must_have_room_for_four(state_.fleet(), upgraded, by_tenant) && !larger.learner &&
       lacks_room_for_standby(state_.fleet(), guest.id(), larger)) {
-    return no_room_for_standby();
+    return lack_of_hosts(no_room_for_standby());
   }
   if (!by_tenant || (more.memory_mib == 0 && more.mips == 0 && more.disk_mib == 0)) return {};
-  if (takes_spare_room(state_.fleet(), guest.id(), std::move(larger))) return room_is_spare();
+  if (takes_spare_room(state_.fleet(), guest.id(), std::move(larger)))
+    return lack_of_hosts(room_is_spare());
   return {};
 }
 

@@ -17,10 +17,11 @@ namespace tercet::controller {
 
 class Upgrader {
  public:
-  Upgrader(const cluster::Context& context, CommitChain& chain, ClusterState& state,
-           ModuleStore& modules, const Quotas& quotas, const ArchiverSets& archivers,
-           const StatusReporter& reporter, ActionLog& actions)
+  Upgrader(const cluster::Context& context, const FailureDetector& detector, CommitChain& chain,
+           ClusterState& state, ModuleStore& modules, const Quotas& quotas,
+           const ArchiverSets& archivers, const StatusReporter& reporter, ActionLog& actions)
       : context_(context),
+        detector_(detector),
         chain_(chain),
         state_(state),
         modules_(modules),
@@ -61,6 +62,7 @@ class Upgrader {
   void finish(Place caller, Outcome<GuestStatus> outcome);
 
   const cluster::Context& context_;
+  const FailureDetector& detector_;
   CommitChain& chain_;
   ClusterState& state_;
   ModuleStore& modules_;

@@ -58,7 +58,8 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       reporter_(context, mirror, detector, chain_, state_, health_, seats_, kept_, shares_,
                 damaged_, replicator_),
       waiters_(context.loop, state_, reporter_),
-      upgrader_(context, chain_, state_, modules_, quotas_, archivers_, reporter_, actions_),
+      upgrader_(context, detector, chain_, state_, modules_, quotas_, archivers_, reporter_,
+                actions_),
       commands_(context, {mirror, detector, chain_, state_, health_, seats_, gateways_, deployer_,
                           stopper_, successions_, kept_, quotas_, waiters_, actions_, quarantine_,
                           register_, archivers_}) {
