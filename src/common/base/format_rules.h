@@ -104,6 +104,9 @@ constexpr Rule renews_webhook_keys{Format::kSixth};
 // The room for ordinary keys grows with use: see key_room.h. It goes by the format of the state.
 constexpr Rule grows_key_room{Format::kSixth};
 
+// To spin on a clock that stands is no long work: see guest/work/long_work_clock.h. Likewise.
+constexpr Rule excuses_spins_on_held_clocks{Format::kSixth};
+
 // Memory goes only at rest, and a booking waits for room: see guest/lifecycle/unrest.h. The files
 // named format5_* in src/guest serve its "no", as does all that asks Process::guesses().
 constexpr Rule awaits_rest{Format::kSixth};

@@ -54,7 +54,7 @@ Value clock_res_get(ProcessContext& context, Arguments arguments) {
 
 Value clock_time_get(ProcessContext& context, Arguments arguments) {
   if (arguments[0] > kThreadTime) return kInvalid;
-  context.store(arguments[2], context.read_clock(arguments[0]));
+  context.store(arguments[2], arguments[0] == 0 ? context.calendar_time() : context.show_uptime());
   return kSuccess;
 }
 

@@ -31,6 +31,48 @@ TEST(LongWork, IsReportedAtFixedTimesHoweverTheReplicaIsSlicedOrRestored) {
   EXPECT_EQ(notices_of_a_spin(Format::kFifth, 7ms, true), notices);
 }
 
+// The guest has a call open, and its clock stands for the first 300 ms of its work.
+std::vector<Output> notices_beside_a_held_clock(Format format, const std::string& work,
+                                                Duration slice, bool restores) {
+  GuestSpec spec = usual_spec();
+  spec.format = format;
+  spec.mips = 20;
+  Driver driver("puppet", spec);
+  driver.ask({"/call", "http://a/"});
+  driver.replica().hold({driver.now(), driver.now() + 300ms});
+  driver.send({work});
+  for (Duration passed{}; passed < 420ms; passed += slice) {
+    driver.run_for(slice);
+    if (restores) driver.restore();
+  }
+  return driver.outputs_of(OutputKind::kLongWork);
+}
+
+TEST(LongWork, IsNotAWaitForAClockThatStands) {
+  const std::string two_ms = "/watch/2000000";
+  EXPECT_THAT(notices_beside_a_held_clock(Format::kSixth, two_ms, 420ms, false),
+              testing::IsEmpty());
+  EXPECT_THAT(notices_beside_a_held_clock(Format::kSixth, two_ms, 1ms, true), testing::IsEmpty());
+  // As release 0.3.0 has it, beside which this one may vote.
+  EXPECT_THAT(notices_beside_a_held_clock(Format::kFifth, two_ms, 420ms, false),
+              testing::SizeIs(7));
+}
+
+TEST(LongWork, IsReportedThoughTheClockStandsIfTheGuestDoesNotWatchIt) {
+  const auto notices = notices_beside_a_held_clock(Format::kSixth, "/spin", 420ms, false);
+  ASSERT_THAT(notices, testing::SizeIs(9));
+  EXPECT_EQ(decode<LongWork>(notices.back().payload.view()).value().so_far, 384ms);
+}
+
+TEST(LongWork, ThatIsTimedByTheClockIsReportedOnceThatGoesOn) {
+  const std::string a_second = "/watch/1000000000";
+  const auto notices = notices_beside_a_held_clock(Format::kSixth, a_second, 420ms, false);
+  ASSERT_THAT(notices, testing::SizeIs(4));
+  EXPECT_EQ(decode<LongWork>(notices.back().payload.view()).value().so_far, 64ms);
+  EXPECT_EQ(notices_beside_a_held_clock(Format::kSixth, a_second, 100us, false), notices);
+  EXPECT_EQ(notices_beside_a_held_clock(Format::kSixth, a_second, 7ms, true), notices);
+}
+
 TEST(LongWork, IsNotWhatTheKeyAttacksReceiverDoes) {
   for (const uint32_t mips : {40, 400, 1664}) {
     for (const bool rests : {false, true}) {
