@@ -31,14 +31,25 @@ class Defragmenter {
     std::deque<placement::Move> moves;
     RealTime deadline;
     std::string_view purpose;
+    bool is_for_a_zone = false;
+    bool has_begun = false;  // The first of its moves.
+  };
+  // After a move for a zone that failed.
+  struct Setback {
+    Duration wait{};
+    RealTime next_try;
   };
 
   void serve_next_in_turn();
   void separate_tenants();
   bool may_separate(const placement::Move& move) const;
+  Health::Suspicion suspicion_of(GuestId guest, placement::Place host) const;
+  // For a move that adds a zone: the same, but to a host under no suspicion if there is one.
+  placement::Move to_a_clean_host(placement::Move move) const;
+  void end_separations();
   // False once the plan is done, or has failed.
   bool advance(Plan& plan);
-  bool is_movable(GuestId id) const;
+  bool is_movable(GuestId id, bool is_for_a_zone = false) const;
 
   const cluster::Context& context_;
   ClusterState& state_;
@@ -51,6 +62,7 @@ class Defragmenter {
   placement::Separator separator_;
   std::list<Plan> separations_;
   RealTime next_separation_at_;
+  std::map<GuestId, Setback> setbacks_;
 };
 
 }  // namespace tercet::controller

@@ -127,6 +127,56 @@ TEST_F(Zones, AZoneThatItsGatewayCouldNotReachIsUsedAgainSoon) {
   EXPECT_TRUE(holds_within(50, [&] { return leader().status()->guests_sharing_a_zone == 0; }));
 }
 
+TEST_F(Zones, AGuestThatHasFoundManyHostsSlowGetsItsThirdZoneBack) {
+  start_fleet(15, 15, 3, 12);
+  ASSERT_TRUE(deploy("shop"));
+  for (const char* zone : {"z2", "z3", "z2", "z3"}) {
+    const std::vector<HostId> seats = record("shop").assignment.seat_hosts();
+    const auto is_there = [&](const HostId& seat) { return zone_of[seat.value] == zone; };
+    const std::string slow = std::ranges::find_if(seats, is_there)->value;
+    hosts.at(slow).slow = true;
+    ASSERT_TRUE(eventually([&] { return !sits_on("shop", slow); }));
+    hosts.at(slow).slow = false;
+    wait(1s);
+  }
+  const std::vector<std::string> lost = lose(zone_of, "z1");
+  ASSERT_TRUE(holds_within(10, [&] { return leader().status()->guests_sharing_a_zone == 1; }));
+  for (const std::string& id : lost) start_host(id);
+  EXPECT_TRUE(holds_within(10, [&] { return leader().status()->guests_sharing_a_zone == 0; }));
+}
+
+TEST_F(Zones, AThirdZoneIsTakenOnAHostThatWasNotSlowOfLate) {
+  start_fleet(9, 9, 3, 12);
+  ASSERT_TRUE(deploy("shop", {{"h1"}, {"h2"}, {"h3"}}));
+  hosts.at("h1").slow = true;
+  ASSERT_TRUE(eventually([&] { return !sits_on("shop", "h1"); }));
+  hosts.at("h1").slow = false;
+  const auto drain_the_zone = [&](bool draining) {
+    for (const char* host : {"h1", "h4", "h7"}) leader().drain({host}, draining, [](auto) {});
+  };
+  drain_the_zone(true);
+  ASSERT_TRUE(holds_within(10, [&] { return leader().status()->guests_sharing_a_zone == 1; }));
+  wait(5s);
+  drain_the_zone(false);
+  ASSERT_TRUE(holds_within(10, [&] { return leader().status()->guests_sharing_a_zone == 0; }));
+  EXPECT_FALSE(sits_on("shop", "h1"));
+}
+
+TEST_F(Zones, AGuestThatNoLearnerCatchesUpWithIsCopiedLessAndLessOften) {
+  start_fleet(9, 9, 3, 12);
+  const GuestId shop = deploy("shop")->spec.id;
+  const std::vector<std::string> lost = lose(zone_of, "z1");
+  ASSERT_TRUE(holds_within(10, [&] { return leader().status()->guests_sharing_a_zone == 1; }));
+  ailments[shop] = {.first_seat = ReplicaState::kVoting, .learner = ReplicaState::kStalled};
+  for (const std::string& id : lost) start_host(id);
+  wait(2min);
+  const size_t before = learners_added;
+  wait(3min);
+  EXPECT_LE(learners_added - before, 3u);
+  ailments.clear();
+  EXPECT_TRUE(holds_within(310, [&] { return leader().status()->guests_sharing_a_zone == 0; }));
+}
+
 TEST_F(Zones, ALeaderThatVanishesWithAZoneIsNotTakenForBusyWithIt) {
   start_fleet(66, 12, 3, 6);
   deploy_guests(30);
