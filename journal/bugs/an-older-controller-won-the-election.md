@@ -9,7 +9,7 @@ Found by: a model that repeated the tests of 6b688480 on crowded cores. `RollsWi
 **A wrong turn.** The test was first judged wrong and removed, and a unit test asserted that the older controller wins in this case. But the older leader's short term is the harm: [one such term charged five cards twice](spare-old-controller-charges-twice.md). The test is back, unchanged.
 
 **Fix.** While an older controller is registered, a newer one stands as soon as its link to the leader is closed or refused. An older controller of this release or a later one also waits 0.8 s for a newer one that is up.
-A controller deposes each leader's process in this way only once, since one that leads again is alive, and it is the path that is broken. A first draft remembered only the last leader that it had deposed. With three newer controllers, one with broken links then took the lead from the other two in turn, without end.
+A controller deposes each leader's process in this way only once, since one that leads again is alive, and it is the path that is broken. That bounds the elections that one controller's broken links can cause.
 
 **What is left.** Release 0.3.0 waits for nobody, and stands 0.6 s after the last pulse. So it still wins if the newer controllers or etcd stall for over 0.35 s just then, and it loses the lead when they go on. A pulse that it cannot read would stop it, but for good if every newer controller died.
 
