@@ -38,6 +38,12 @@ class Exchange:
     followed: bool = False  # More was written to its connection before its answer came.
     gave_up: bool = False  # The client's patience ran out, which includes the time to connect.
 
+    def __repr__(self) -> str:
+        marks = [name for name in ("http2", "respond_async", "replayed", "problem", "followed", "gave_up")
+                 if getattr(self, name)] + [f"passed to {self.passed_to}"] * bool(self.passed_to)
+        return (f"<{self.sent:.4f} to {self.ended:.4f} at {self.gateway}, {', '.join([*marks, str(self.status)])} "
+                f"{self.body[:200]}>")
+
     @property
     def owner(self):
         """The port of the gateway that released the reply."""
@@ -76,6 +82,9 @@ class Request:
     verbatim: bool = False  # All its tries have the same bytes, so one may join another.
     crashes: bool = False  # It makes the guest trap, halfway through a change.
     exchanges: list = field(default_factory=list)
+
+    def __repr__(self) -> str:
+        return f"{self.describe()}, key {str(self.key)[:36]}, caller {self.caller}, {self.body[:100]!r}: {self.exchanges}"
 
     @property
     def reply(self):
@@ -219,10 +228,15 @@ def _discount_acknowledgements(record):
                 exchange.status = SILENCE
 
 
-def load(folder: Path):
+def load_events(folder: Path) -> dict:
     events = defaultdict(list)
     for kind, value in _lines(folder / "events.jsonl"):
         events[kind].append(value)
+    return events
+
+
+def load(folder: Path):
+    events = load_events(folder)
     guests = {settings["name"]: Guest(**settings) for settings in events.pop("guest")}
     for guest in guests.values():
         for kind, values in _lines(folder / f"{guest.name}.jsonl"):

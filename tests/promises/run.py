@@ -11,6 +11,7 @@ import shutil
 import signal
 import sys
 import tempfile
+import traceback
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
@@ -24,6 +25,7 @@ import commerce.experiment
 import doctor
 import episodes
 import experiment
+import last_words
 import record as records
 import roll
 
@@ -126,7 +128,7 @@ def _apply_check(check):
 
 
 def judge(record, timed, all_checks, forge):
-    """Prints the findings. Returns whether every promise was kept and every forgery caught."""
+    """Prints the findings. Returns a cause for each promise that was broken and each forgery that was missed."""
     findings = defaultdict(list)
     for rule, evidence in apply_checks(record, all_checks):
         findings[rule].append(evidence)
@@ -135,36 +137,50 @@ def judge(record, timed, all_checks, forge):
         print(f"{'BROKEN' if rule in broken else 'not asserted'}: {rule}, {len(evidence)} times")
         for each in evidence[:5]:
             print("   ", each[:1500])
+    causes = [f"{rule} broke {len(findings[rule])} times, first: {findings[rule][0]}" for rule in sorted(broken)]
     if broken - checks.TIMED_RULES:
-        return False
+        return causes
     outcomes = dict(forge(record))
     missed = [name for name, is_caught in outcomes.items() if not is_caught]
     print(f"caught {len(outcomes) - len(missed)} of {len(outcomes)} forgeries",
           *missed, sep="\n    missed: ")
-    return not broken and not missed
+    return causes + [f"the forgery {name} was missed" for name in missed]
 
 
-def main():
-    arguments = parse_arguments()
-    folder = arguments.check or arguments.keep or Path(tempfile.mkdtemp(prefix="tercet-promises-"))
-    if not arguments.check:
-        os.makedirs(folder, exist_ok=not arguments.keep)
-        make_record(arguments, folder.resolve())
+def check_record(arguments: argparse.Namespace, folder: Path) -> list[str]:
+    """Returns the causes of the run's failure, if it has failed."""
     gc.disable()  # The record is large, and has no cycles.
     record = records.load(folder)
     summarize(record)
     if arguments.commerce:
         commerce.checks.set_doubtful_replies_aside(record)
-        passed = judge(record, arguments.timed, commerce.checks.ALL, commerce.doctor.outcomes)
-    elif arguments.roll_from:
-        passed = judge(record, arguments.timed, roll.CHECKS, lambda _: ())
-    else:
-        summarize_timing(record)
-        passed = judge(record, arguments.timed, checks.ALL, doctor.outcomes)
-    if passed and not (arguments.check or arguments.keep):
+        return judge(record, arguments.timed, commerce.checks.ALL, commerce.doctor.outcomes)
+    if arguments.roll_from:
+        return judge(record, arguments.timed, roll.CHECKS, lambda _: ())
+    summarize_timing(record)
+    return judge(record, arguments.timed, checks.ALL, doctor.outcomes)
+
+
+def main():
+    arguments = parse_arguments()
+    folder = arguments.check or arguments.keep or Path(tempfile.mkdtemp(prefix="tercet-promises-"))
+    try:
+        if not arguments.check:
+            os.makedirs(folder, exist_ok=not arguments.keep)
+            make_record(arguments, folder.resolve())
+        causes = check_record(arguments, folder)
+    except Exception as error:  # pylint: disable=broad-exception-caught
+        traceback.print_exc()
+        causes = [last_words.describe_error(error)]
+    if causes:
+        seed = "" if arguments.check else f" with seed {arguments.seed}"
+        print(f"FAILED{seed}. The record and the nodes' logs are in {folder}.",
+              *last_words.lines(folder, causes), sep="\n")
+        return 1
+    if not (arguments.check or arguments.keep):
         shutil.rmtree(folder)
-    print("Passed." if passed else f"FAILED. The record and the nodes' logs are in {folder}.")
-    return 0 if passed else 1
+    print("Passed.")
+    return 0
 
 
 if __name__ == "__main__":
