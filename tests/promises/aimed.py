@@ -5,6 +5,7 @@ What they send goes into the record like the rest, and all the rules apply to it
 
 import asyncio
 import itertools
+from collections.abc import Callable
 from contextlib import asynccontextmanager
 from dataclasses import asdict
 from time import monotonic
@@ -23,6 +24,7 @@ FULL_BATCH = 20
 FLOOD_CONNECTIONS = 64
 FLOOD_DEPTH = 128  # As many unanswered requests as a connection may have.
 FLOOD_SECONDS = 4
+EPISODE_SECONDS = 4 * RECOVERY_SECONDS
 
 _numbers = itertools.count(1)
 
@@ -41,13 +43,22 @@ async def own_guest(faults, kind, module, *options, **settings):
     faults.cluster.deploy(guest, *options)
     client = client_of(faults, guest)
     try:
-        async with asyncio.timeout(4 * RECOVERY_SECONDS):
+        async with asyncio.timeout(EPISODE_SECONDS) as client.deadline:
             yield client
     except TimeoutError:
-        raise Stuck(faults.episode) from None  # The record shows what went unanswered.
+        with faults.claim("recovers", [guest.name]) as window:
+            window["recovered"] = False
+        raise Stuck(faults.episode) from None
     finally:
         client.close()
     wait_for(lambda: faults.operate("stop", guest.name, "--yes"), 60)
+
+
+def apart_from(client: Client, work: Callable[[], None]) -> None:
+    """Does other episodes' work, whose time does not count against this guest's episode."""
+    began = monotonic()
+    work()
+    client.deadline.reschedule(client.deadline.when() + monotonic() - began)
 
 
 @asynccontextmanager

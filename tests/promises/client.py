@@ -23,6 +23,7 @@ class Client:
     def __init__(self, guest, urls, folder, random):
         self.guest = guest
         self.random = random
+        self.deadline = None  # Of the episode, if the guest is an episode's own.
         self._gateways = [urlsplit(url).port for url in urls]
         self._writer = Writer(folder / f"{guest.name}.jsonl")
         self._progress = Progress(folder, guest.name)

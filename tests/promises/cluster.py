@@ -115,12 +115,30 @@ class Cluster:
         for name, value in guest.env.items():
             options += ["--env", f"{name}={value}"]
         module = self.module(guest.module + "_server" * ("--listen" in options))
-        deployed = self.tercet("deploy", guest.name, module, "--json", *options, check=True)
+        deployed = self.start_guest("deploy", guest.name, module, "--json", *options)
         # Its first snapshot would be put off, and so no fault would meet one. A backup needs it now.
         if 24 <= int(guest.env.get("STATE_MIB", 0)) < 200:
             self.tercet("backup", guest.name, file := self.folder / f"{guest.name}.first-backup")
             file.unlink(missing_ok=True)
-        return json.loads(deployed.stdout)
+        return json.loads(deployed)
+
+    def start_guest(self, verb: str, name: str, *arguments: object) -> str:
+        """Returns what the command printed.
+
+        A stall can change the leader at any time. The command then says to look at the status, so this
+        does, and returns the guest's status as JSON. Any other failure is an error.
+        """
+        def outcome():
+            status = self.status()
+            guests = [each for each in (status or {"guests": []})["guests"] if each["name"] == name]
+            return status and all(each["state"] == "serving" for each in guests) and (guests or [None])
+
+        done = self.tercet(verb, name, *arguments)
+        if done.returncode == 0:
+            return done.stdout
+        if "the leader changed meanwhile" not in done.stderr or not (found := wait_for(outcome, 90)):
+            raise RuntimeError(f"tercet {verb} {name} failed: {done.stderr}")
+        return json.dumps(found[0]) if found[0] else self.start_guest(verb, name, *arguments)
 
     def stop(self, name):
         """Whether the guest is gone, now or already."""

@@ -213,7 +213,7 @@ def stranded(faults):
         with faults.claim_answers("serves", faults.seated_on([first], 0)), \
                 faults.claim_answers("saves", faults.seated_on([first], 1)):
             faults.linger(3)
-        faults.pause(second)
+        faults.pause_fully(second)
         faults.linger(0.2)
         with faults.claim("saves_nothing", faults.seated_on([first, second], 2)):
             faults.linger(2)
@@ -236,7 +236,7 @@ def reply_under_way(faults):
 def two_paused_seats(faults):
     faults.freeze_seats()
     hosts = faults.random.sample(seats(faults.victim()), 2)
-    faults.pause(*hosts)
+    faults.pause_fully(*hosts)
     faults.linger(0.2)
     with faults.claim("saves_nothing", faults.seated_on(hosts, 2)):
         faults.linger(3)
@@ -246,7 +246,8 @@ def no_control_plane(how, faults):
     faults.freeze_seats()
     with faults.claim("serves"):
         getattr(faults, how)(*faults.cluster.controllers, *ETCD)
-        faults.linger(5)
+        with faults.claim_answers("serves"):
+            faults.linger(5)
         door.ask_for_health(faults)
         faults.heal()
 

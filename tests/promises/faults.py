@@ -107,10 +107,13 @@ class Faults:
             yield
             window["due"] = monotonic()
             kind, since = ("202", window["start"]) if claim == "saves" else ("reply", window["start"] + 1)
-            with ExitStack() as files:
-                clients = [files.enter_context(closing(Progress(self.cluster.folder.parent, name)))
-                           for name in window["guests"]]
-                wait_for(lambda: all(each.newest(kind) > since for each in clients), ANSWER_SECONDS)
+            self.await_answers(window["guests"], kind, since)
+
+    def await_answers(self, names: list[str], kind: str, since: float) -> None:
+        """Until each guest has given a "reply" or a "202" to a request that was made after that time."""
+        with ExitStack() as files:
+            clients = [files.enter_context(closing(Progress(self.cluster.folder.parent, name))) for name in names]
+            wait_for(lambda: all(each.newest(kind) > since for each in clients), ANSWER_SECONDS)
 
     def short_pause(self):
         return self.claim("short_pause") if self.has_spares else nullcontext()
@@ -154,6 +157,12 @@ class Faults:
         self._hold_up(nodes)
         self.cluster.signal(nodes, signal.SIGSTOP)
 
+    def pause_fully(self, *nodes: str) -> None:
+        """A process's other threads run on until one of them has had a CPU on which to take the signal."""
+        self.pause(*nodes)
+        for node in nodes:
+            wait_for(partial(_is_stopped, self.cluster.pid(node)), 30, every=0.005)
+
     def resume(self, *nodes):
         self.note("resume", *nodes)
         self.cluster.signal(nodes, signal.SIGCONT)
@@ -175,9 +184,7 @@ class Faults:
             guest = self.cluster.manage(f"/v1/guests/{name}") if name else None
             if not self.look() or (name and not (guest and is_whole(guest) and has_known_seats(guest))):
                 return False
-            self.pause(*self.cluster.controllers)
-            for controller in self.cluster.controllers:
-                wait_for(partial(_is_stopped, self.cluster.pid(controller)), 30, every=0.005)
+            self.pause_fully(*self.cluster.controllers)
             if decisions() == before:
                 return True
             self.resume(*self.cluster.controllers)
@@ -229,8 +236,7 @@ class Faults:
     def keep_disk(self, host):
         """Copies a host's disk as a crash would leave it, for `spoil_disk` to put back."""
         shutil.rmtree(self._old_disk(), ignore_errors=True)
-        self.pause(host)
-        wait_for(partial(_is_stopped, self.cluster.pid(host)), 30, every=0.005)
+        self.pause_fully(host)
         shutil.copytree(self.cluster.disk(host), self._old_disk())
         self.resume(host)
 
@@ -264,10 +270,17 @@ class Faults:
         self._held_up.close()
 
     def let_rungs_go(self):
-        """After an outage a guest holds its rung for up to 4 s. That is no pause of the next fault's."""
+        """After an outage a guest holds its rung for up to 4 s. That is no pause of the next fault's.
+
+        A rung that is the least for a guest's debt lasts for minutes, so it is not waited for.
+        """
+        def high():
+            return [self.guests[name] for name in self.names if self.guests[name]["rung"] >= HIGH_RUNG]
+
         with self.claim("lets_go") as window:
-            window["let_go"] = bool(wait_for(lambda: self.look() and all(
-                self.guests[name]["rung"] < HIGH_RUNG for name in self.names), 10))
+            has_settled = wait_for(
+                lambda: self.look() and all(guest["rung"] == guest["least_rung"] for guest in high()), 10)
+            window["let_go"] = bool(has_settled) and not high()
 
     def look(self):
         """Refreshes `guests`, and tells whether all is whole."""

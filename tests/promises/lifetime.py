@@ -206,7 +206,7 @@ def _restore_damaged(faults, path):
 def copy_of(faults, original, path, *options):
     """Yields its client."""
     guest = replace(original, name=f"copy-of-{original.name}", origin=original.name)
-    faults.cluster.tercet("restore", guest.name, path, *options, check=True)
+    faults.cluster.start_guest("restore", guest.name, path, *options)
     client = aimed.client_of(faults, guest)
     try:
         yield client
@@ -239,7 +239,7 @@ def restore(how, faults, meanwhile=lambda: None):
             requests, *_ = await asyncio.gather(_write_on(client, backup.done), backup,
                                                 _strike_soon(deaths, faults, guest, 0.3, 0.4))
             await client.insist(client.make("draw", "POST", "/draw", "0"))
-            meanwhile()
+            aimed.apart_from(client, meanwhile)
             _restore_damaged(faults, path)
             with copy_of(faults, client.guest, path) as copy:
                 if how == "etcd":

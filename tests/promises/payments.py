@@ -7,7 +7,7 @@ from pathlib import Path
 import aimed
 import lifetime
 from cluster import wait_for
-from faults import seats
+from faults import all_seats, seats
 
 LEDGER = {"ACCOUNTS": 10, "BALANCE": 20_000, "STATE_MIB": 1}
 LARGEST_MAPPING = 2**27  # Larger ones are room for guests' memory.
@@ -37,12 +37,12 @@ def flipped_log(faults):
             guest = faults.freeze_seats(client.guest.name)
             port = faults.port(guest["gateway"])
             absent, spoiled, _ = faults.random.sample(seats(guest), 3)
-            faults.kill(absent)
+            faults.kill(absent, *set(all_seats(guest)) - set(seats(guest)))  # So the 202 is of these two.
             faults.linger(0.5)  # Until its offers have run out, so that the payment has to wait.
             body = json.dumps({"from": 1, "to": 2, "amount": 100, "tag": client.random.getrandbits(50)})
             payment = client.make(client.uuid7(), "POST", "/transfer", body)
             await client.insist(payment, respond_async=True, gateway=port)
-            faults.pause(spoiled)
+            faults.pause_fully(spoiled)
             try:
                 copies = _flip(faults.cluster.pid(spoiled), body.encode(), body.index("100"))
                 with faults.claim("flips", [guest["name"]]) as window:

@@ -54,7 +54,7 @@ def four_seats_stranded(faults):
         faults.linger(0.5)
         with faults.claim("delivers_nothing", [name]):
             faults.linger(1)
-            faults.pause(second)
+            faults.pause_fully(second)
             faults.linger(0.2)
             with faults.claim("saves_nothing", [name]):
                 faults.linger(1)
