@@ -198,6 +198,8 @@ void add_load_options(Command command, BenchArguments& arguments) {
       .between(0, 1);
   command.flag("--overload", caller.accept_refusal, "Count a 429 or 503, and do not try again");
   command.option("--try-timeout", &caller.try_timeout, "Send a request again after this long");
+  command.option("--slow-try-timeout", &caller.slow_try_timeout,
+                 "Or after this long, once no first try has been answered in time for 10s");
   command.option("--bearer", &caller.bearer, "Send this token with every request to a guest");
   command.option("--patience", &caller.patience, "Count a request as lost after this long");
   command.option("--longest-backoff", &caller.longest_backoff,

@@ -138,5 +138,53 @@ TEST_F(GuestClientTest, AGuestWhoseRepliesAllOutlastTheTimeoutIsHeardInTheEnd) {
   EXPECT_TRUE(eventually([&] { return is_answered; }));
 }
 
+// Its guest answers /prompt at once, and anything else after ten times the client's timeout.
+class SlowGuest : public test::LoopTest {
+ protected:
+  // Returns how often the request was repeated.
+  uint64_t ask(GuestClient& client, const char* path) {
+    const uint64_t before = client.retries();
+    bool is_answered = false;
+    client.call(std::make_shared<const Message>(Message{.path = path}),
+                [&](Ending, const Response& reply) { is_answered = reply.status == 200; });
+    EXPECT_TRUE(eventually([&] { return is_answered; }));
+    return client.retries() - before;
+  }
+  // A stall of this process can make a prompt reply late, or a late one seem to be in time.
+  bool is_repeated_after(GuestClient& client, const char* path) {
+    for (int round = 0; round < 20; ++round) {
+      ask(client, path);
+      if (ask(client, "/slow") > 0) return true;
+    }
+    return false;
+  }
+
+  Agenda agenda_{loop};
+  Gateways gateways_;
+  const std::unique_ptr<http::Server> server_ = *http::Server::listen(
+      loop, test::kAnyPort, {}, [this](const Request& request, const http::Responder& responder) {
+        agenda_.after(request.target.ends_with("/prompt") ? 0ms : 200ms,
+                      [responder] { responder.send({.status = 200}); });
+      });
+  const std::string url_ = "http://" + server_->address() + "/g/shop";
+};
+
+TEST_F(SlowGuest, IsGivenLongerTriesUntilItIsPromptAgain) {
+  GuestClient client(
+      loop, url_, gateways_,
+      {.try_timeout = 20ms, .patience = 600s, .slow_try_timeout = 60s, .slow_after = 0s});
+  ask(client, "/slow");
+  EXPECT_EQ(ask(client, "/slow"), 0u);
+  EXPECT_EQ(ask(client, "/slow"), 0u);
+  EXPECT_TRUE(is_repeated_after(client, "/prompt"));
+}
+
+TEST_F(SlowGuest, IsNotGivenThemUnlessItHasBeenSlowForLong) {
+  GuestClient client(
+      loop, url_, gateways_,
+      {.try_timeout = 20ms, .patience = 600s, .slow_try_timeout = 60s, .slow_after = 600s});
+  EXPECT_TRUE(is_repeated_after(client, "/slow"));
+}
+
 }  // namespace
 }  // namespace tercet::load
