@@ -74,7 +74,7 @@ void add_caller_token(Command root) {
           its.name = each.name;
           return change(cluster, its, token);
         },
-        Needs::kAllShards);
+        ShardsNeeded::kAll);
   });
 }
 

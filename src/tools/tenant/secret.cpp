@@ -82,7 +82,7 @@ void add_secret(Command root) {
     return for_guest_or_shards(
         cluster, options.guest,
         [&](const Target& each) { return run_secret(cluster, options, each.name, secret); },
-        options.action == "list" ? Needs::kListedShards : Needs::kAllShards);
+        options.action == "list" ? ShardsNeeded::kListed : ShardsNeeded::kAll);
   });
 }
 

@@ -44,7 +44,8 @@ std::string describe_missing_shards(const std::vector<api::GuestView>& guests) {
 }
 
 Result<> for_guest_or_shards(const client::Cluster& cluster, const std::string& name,
-                             const std::function<Result<>(const Target&)>& act, Needs needs) {
+                             const std::function<Result<>(const Target&)>& act,
+                             ShardsNeeded needed) {
   Result<> done = act({name});
   if (done || done.error().message.find(api::kNoSuchGuest + name + ':') == std::string::npos)
     return done;
@@ -59,7 +60,7 @@ Result<> for_guest_or_shards(const client::Cluster& cluster, const std::string& 
     return fail("{}: {}{}", shard.name, done.error().message,
                 &shard == &shards->back() ? "" : ". Only the shards with higher numbers are done");
   }
-  if (missing.empty() || needs == Needs::kListedShards) return {};
+  if (missing.empty() || needed == ShardsNeeded::kListed) return {};
   return fail(
       "that is done only for the shards that are there. One that is restored will lack this "
       "change, and may have a withdrawn token or secret: then repeat this with that shard's name");
@@ -67,11 +68,11 @@ Result<> for_guest_or_shards(const client::Cluster& cluster, const std::string& 
 
 Result<std::string> summarize_guest_or_shards(
     const client::Cluster& cluster, const std::string& name,
-    const std::function<Result<std::string>(const Target&)>& act, Needs needs) {
+    const std::function<Result<std::string>(const Target&)>& act, ShardsNeeded needed) {
   std::vector<std::string> summaries;
   const auto add = [&](std::string summary) { summaries.push_back(std::move(summary)); };
   return for_guest_or_shards(
-             cluster, name, [&](const Target& each) { return act(each).map(add); }, needs)
+             cluster, name, [&](const Target& each) { return act(each).map(add); }, needed)
       .map([&] { return fmt::to_string(fmt::join(summaries, "\n")); });
 }
 

@@ -20,17 +20,17 @@ struct Target {
 };
 // A shard that is restored brings back what was changed in its absence, such as a token. So a
 // change needs all shards: it is made to those that are there, and then fails if one is missing.
-enum class Needs { kListedShards, kAllShards };
+enum class ShardsNeeded { kListed, kAll };
 // Calls `act` for the guest of that name. If there is none, it does so for each shard of that
 // service, from the last to the first, until one fails.
 Result<> for_guest_or_shards(const client::Cluster& cluster, const std::string& name,
                              const std::function<Result<>(const Target&)>& act,
-                             Needs needs = Needs::kListedShards);
+                             ShardsNeeded needed = ShardsNeeded::kListed);
 // The same, for commands that return a summary. It joins those.
 Result<std::string> summarize_guest_or_shards(
     const client::Cluster& cluster, const std::string& name,
     const std::function<Result<std::string>(const Target&)>& act,
-    Needs needs = Needs::kListedShards);
+    ShardsNeeded needed = ShardsNeeded::kListed);
 
 // Calls `restore` for each shard, until one fails. Unless it `replaces`, it leaves out those that
 // are there, so a command that has failed can be repeated.

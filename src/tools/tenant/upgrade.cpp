@@ -110,7 +110,7 @@ Result<> upgrade(const client::Cluster& cluster, const UpgradeArguments& options
         }
         return {};
       },
-      Needs::kAllShards);
+      ShardsNeeded::kAll);
 }
 
 }  // namespace
