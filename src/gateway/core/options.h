@@ -31,7 +31,7 @@ struct CallHandler {
   std::shared_ptr<CallRecord> record;  // Of its epoch. Optional, unless it is inherited.
   // Of its timeout. The call itself stays as the guest made it: gateways know it by its checksum.
   Duration time_used{};
-  bool may_be_forgotten = false;  // It is inherited, and so old that its partner may lack its key.
+  Duration age{};  // If it is inherited, its first sending was no longer ago than this.
 };
 
 struct GatewayOptions {

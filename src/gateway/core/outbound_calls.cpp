@@ -66,7 +66,7 @@ void OutboundCalls::place(uint64_t number, ByteView encoded_call,
   const auto call = decode<Call>(encoded_call);
   if (call && call->is_of_feed) feed_call_ = number;
   CallHandler handler = handler_for(number, inherited, call.value_or(Call{}));
-  handler.may_be_forgotten = inherited && age > kOldestReplayedCall + kLatestResending;
+  handler.age = age;
   if (!call) return handler.on_end({.body = "the call is malformed"});
   if (!options_.place_call) return handler.on_end({.body = "this gateway makes no outbound calls"});
   if (!inherited && (!backlog_.empty() || must_wait()))

@@ -43,7 +43,7 @@ class OutboundCalls {
   bool awaits(uint64_t number) const { return !settled_.contains(number); }
   void note_voted(uint64_t number) { settled_.insert(number), ++voted_; }
   // When a voted call is due to leave. If an earlier epoch may have sent it, `inherited` is when
-  // the guest made it.
+  // the guest made it, and `age` is for CallHandler.
   void place(uint64_t number, ByteView encoded_call, std::optional<VirtualTime> inherited = {},
              Duration age = {});
   // A placed call takes ten times the memory of a small one's bytes. So behind a long queue, calls

@@ -3,8 +3,9 @@
 #include <algorithm>
 #include <charconv>
 #include <ctime>
-#include "common/exchange/call_key.h"
 
+#include "common/exchange/call_key.h"
+#include "common/exchange/siblings.h"
 #include "platform/http/headers.h"
 #include "platform/http/idempotent_origin.h"
 
@@ -16,6 +17,10 @@ using http::IdempotentOrigin;
 // RFC 9110, 9.2.1.
 bool is_safe_method(ByteView method) {
   return method == "GET" || method == "HEAD" || method == "OPTIONS" || method == "TRACE";
+}
+
+bool is_idempotent(ByteView method) {
+  return is_safe_method(method) || method == "PUT" || method == "DELETE";
 }
 
 // Empty unless the call's origin is declared to honour keys.
@@ -52,14 +57,21 @@ bool has_own_key(const Request& call) {
   return http::find_header(call.headers, IdempotentOrigin::kUsualHeader).has_value();
 }
 
-bool is_idempotent(ByteView method) {
-  return is_safe_method(method) || method == "PUT" || method == "DELETE";
-}
-
 bool may_send_again(const GuestSpec& spec, const Request& call, VirtualTime made) {
   if (is_idempotent(call.method)) return true;
   return made >= spec.idempotent_since.value &&
          (has_own_key(call) || declared_key_header(spec, call));
+}
+
+Duration repeat_window(const GuestSpec& spec, const Request& call, VirtualTime made) {
+  if (is_safe_method(call.method)) return Duration::max();
+  return may_send_again(spec, call, made) ? kOldestReplayedCall + kLatestResending : 0ns;
+}
+
+// Its replicas know best what they have forgotten. A key that Tercet made shows its own age.
+Duration repeat_window(const Request& call, const GuestSpec& sibling) {
+  const bool judges_age = format_rules::refuses_late_repeats(sibling.format) || !has_own_key(call);
+  return judges_age ? Duration::max() : surely_remembered_for(sibling.key_lifetime);
 }
 
 void add_call_keys(const GuestSpec& spec, const Call& call, Bytes& headers) {

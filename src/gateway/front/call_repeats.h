@@ -9,12 +9,16 @@ namespace tercet::front {
 // Whether the guest has set Idempotency-Key itself.
 bool has_own_key(const Request& call);
 
-bool is_idempotent(ByteView method);
-
 // Whether a second sending can do no harm: the method is idempotent, the guest gave the call its
 // own Idempotency-Key, or the tenant has declared that the origin honours keys. `call` is as the
 // guest made it, at `made`. No key counts if the declarations have changed since then.
 bool may_send_again(const GuestSpec& spec, const Request& call, VirtualTime made = kNever);
+
+// For how long after its first sending a call may be sent again, whatever held it up meanwhile.
+// Zero if never. A partner forgets keys, and a late PUT can undo what others have written since.
+Duration repeat_window(const GuestSpec& spec, const Request& call, VirtualTime made);
+// The same for a call to another guest.
+Duration repeat_window(const Request& call, const GuestSpec& sibling);
 
 // Adds the call's key to `headers`, wherever the guest has not put its own. Every sending of a call
 // has the same.

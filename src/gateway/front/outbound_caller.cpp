@@ -30,6 +30,9 @@ constexpr Duration kLeastInquiry = 250ms;
 // A sending with less time than this would turn a refusal into a timeout.
 constexpr Duration kLeastTime = 250ms;
 
+constexpr ByteView kTooLateToRepeat =
+    "the outcome is unknown: the call may have been sent before, too long ago to be repeated";
+
 // A guest's own Host could reach another site behind an allowed address.
 bool is_ours_to_say(const http::Header& header) {
   return header.is("host") || header.is(kHttp2Header);
@@ -67,10 +70,7 @@ class OutboundCaller::PlacedCall {
         handler_(std::move(handler)),
         timeout_(std::clamp<Duration>(call.timeout - handler_.time_used, 0ns, kLongestTimeout)),
         has_own_key_(has_own_key(call.request)),
-        may_repeat_(handler_.may_be_forgotten
-                        ? is_idempotent(call.request.method)
-                        : may_send_again(spec, call.request, handler_.inherited.value_or(kNever))) {
-  }
+        repeat_window_(repeat_window(spec, call.request, handler_.inherited.value_or(kNever))) {}
 
   void start(std::list<PlacedCall>::iterator place, const GuestSpec& spec, const Call& call,
              const Result<CallTarget>& target) {
@@ -110,6 +110,13 @@ class OutboundCaller::PlacedCall {
   bool has_epoch_ended() const { return handler_.record && handler_.record->has_ended(); }
   Duration elapsed() const { return clock_.now() - began_; }
   Duration time_left() const { return timeout_ - elapsed(); }
+
+  // A freeze counts here. So does a sleep of the machine, which only its calendar shows.
+  bool may_repeat() const {
+    const Loop& loop = caller_.loop_;
+    return std::max({loop.now() - first_sent_, loop.wall_time() - first_sent_by_calendar_, 0ns}) <
+           repeat_window_;
+  }
 
   // No CallTimer: tens of thousands of those, each waiting for the loop to read, keep it from that.
   void after(Duration wait, Task task) {
@@ -175,8 +182,9 @@ class OutboundCaller::PlacedCall {
   }
 
   void go_on_without_news() {
-    if (!may_repeat_) {
+    if (!may_repeat()) {
       TERCET_PROBE("calls: one was not sent again, and its outcome is unknown");
+      if (repeat_window_ > 0ns) return end({.body = kTooLateToRepeat});
       return end({.body = "the outcome is unknown: a gateway that was lost may have sent the call, "
                           "and it is not known to be safe to repeat"});
     }
@@ -195,7 +203,7 @@ class OutboundCaller::PlacedCall {
     const bool is_silent = inquiry.unanswered > 0 || inquiry.history.may_yet_be_sent() ||
                            now - inquiry.began > kFirstPause;
     if (is_silent) last_silence_ = now;
-    if (may_repeat_) return is_silent && now - last_under_way_ < kInquiryPatience;
+    if (may_repeat()) return is_silent && now - last_under_way_ < kInquiryPatience;
     return now - last_silence_ < kLeastInquiry && now - last_under_way_ < kLongestSilence;
   }
 
@@ -217,9 +225,11 @@ class OutboundCaller::PlacedCall {
   // Requires a turn, as send() does.
   void send_if_current() {
     const auto& may_send = refusal_ != 0 ? handler_.is_confirmed : handler_.is_current;
-    if (!has_epoch_ended() && (!may_send || may_send())) return send();
+    const bool is_too_late = is_repeat_ && !may_repeat();
+    if (!has_epoch_ended() && !is_too_late && (!may_send || may_send())) return send();
     caller_.turns_.end(id_.guest);
     if (has_epoch_ended()) return drop();
+    if (is_too_late) return end({.body = kTooLateToRepeat});
     // The timeout is for the server, so it does not run while a first sending waits for the hosts.
     if (sendings_ == 0) return after(kFirstPause, [this] { send_anew(); });
     if (time_left() > kFirstPause + kLeastTime)
@@ -228,8 +238,13 @@ class OutboundCaller::PlacedCall {
   }
 
   void send() {
-    TERCET_CHECK(is_repeat_ ? may_repeat_ : sendings_ == 0);
-    if (is_repeat_) TERCET_PROBE("calls: one was sent again");
+    TERCET_CHECK(is_repeat_ ? repeat_window_ > 0ns : sendings_ == 0);
+    if (is_repeat_) {
+      TERCET_PROBE("calls: one was sent again");
+    } else {
+      first_sent_ = caller_.loop_.now();
+      first_sent_by_calendar_ = caller_.loop_.wall_time();
+    }
     ++sendings_;
     has_room_ = false;
     if (handler_.record) handler_.record->on_sending(id_);
@@ -274,7 +289,7 @@ class OutboundCaller::PlacedCall {
     caller_.turns_.end_with_result(id_.guest, handler_.record.get());
     if (!response) {
       const ByteView why = response.error().message;
-      if (why != http::Client::kClosedOnReuse || !may_repeat_) return end({.body = why});
+      if (why != http::Client::kClosedOnReuse || !may_repeat()) return end({.body = why});
       // At once the first time, but a server that drops every request must not be flooded.
       return std::exchange(is_repeat_, true) ? repeat_later(0ns) : send_in_turn();
     }
@@ -363,12 +378,14 @@ class OutboundCaller::PlacedCall {
   const gateway::CallHandler handler_;
   const Duration timeout_;
   const bool has_own_key_;
-  const bool may_repeat_;
+  const Duration repeat_window_;
   std::list<PlacedCall>::iterator place_;
   CallTransport::Send send_;
   Bytes encoded_;
   Request request_;  // As it is sent. Its views are into `encoded_`.
 
+  RealTime first_sent_ = caller_.loop_.now() - handler_.age;  // At the earliest, in any epoch.
+  WallTime first_sent_by_calendar_ = caller_.loop_.wall_time() - handler_.age;
   RealTime began_ = clock_.now();
   RealTime last_under_way_ = began_;  // By a former gateway's word.
   RealTime last_silence_ = began_;

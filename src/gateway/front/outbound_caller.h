@@ -5,8 +5,8 @@
 //
 // 1. If one has sent it, its result is awaited, and nothing more is sent. If none has, this is the
 //    first sending. So a planned move sends no call twice, and changes no result.
-// 2. If that cannot be known, as after a crash, the call is sent again only if may_send_again(). No
-//    failing answer to that is believed: see judge_repeat().
+// 2. If that cannot be known, as after a crash, the call is sent again only within its
+//    repeat_window(). No failing answer to that is believed: see judge_repeat().
 // 3. Otherwise the outcome is unknown, and the call ends with status 0.
 #pragma once
 

@@ -1,5 +1,7 @@
 #include "gateway/front/sibling_calls.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 
 #include "common/base/codec.h"
@@ -10,6 +12,7 @@
 #include "common/model/caller_identity.h"
 #include "common/model/shard_choice.h"
 #include "common/model/token_mark.h"
+#include "gateway/front/call_repeats.h"
 #include "gateway/front/client_origin.h"
 #include "gateway/front/idempotency_key.h"
 #include "gateway/front/outbound_caller.h"
@@ -41,14 +44,20 @@ class SiblingCalls::SiblingCall {
         own_key ? parse_idempotency_key(*own_key, scratch) : ByteView(scratch);
     if (!key) return after(0ns, [this, why = key.error().message] { end({.body = why}); });
     key_ = *key;
-    made_ = WallTime(std::chrono::milliseconds(stamp_of(as_uuid7(call.key))));
+    Stamp made = stamp_of(as_uuid7(call.key));
+    const ByteView first_sent = http::find_header(request.headers, kFirstSentHeader).value_or("");
+    if (Stamp earlier = 0; absl::SimpleAtoi(Bytes(first_sent), &earlier) && earlier > 0) {
+      made = std::min(made, earlier);
+      may_have_arrived_ = true;
+    }
+    made_ = WallTime(std::chrono::milliseconds(made));
 
     Bytes headers;
     http::append_header(headers, "Host", callee_ + ".tercet");
     http::append_header(headers, "Tercet-Caller", caller.name);
     http::append_end_to_end(headers, request.headers, [](const http::Header& header) {
-      return header.is("host") || header.is(kCallerHeader) || is_client_origin(header) ||
-             is_await_header(header.name);
+      return header.is("host") || header.is(kCallerHeader) || header.is(kFirstSentHeader) ||
+             is_client_origin(header) || is_await_header(header.name);
     });
     Bytes target(net::split_url(request.target).target);
     if (!target.starts_with('/')) target.insert(0, "/");
@@ -121,10 +130,15 @@ class SiblingCalls::SiblingCall {
     }
     missing_since_.reset();
     if (may_have_arrived_ && is_a_namesake(*callee.spec)) return end_at_a_namesake();
+    if (may_have_arrived_ &&
+        owner_.loop_.wall_time() - made_ >= repeat_window(request, *callee.spec))
+      return end_as_forgotten();
 
     Bytes storage;
     ClientInput input{key_, request, identify_caller(*callee.spec, request.headers, {}, storage)};
-    if (handler_.inherited && made_ != WallTime{}) input.made_at = made_;
+    // A key that Tercet made has the date in it, which is enough for the guest that it went to.
+    const bool needs_date = handler_.inherited || has_own_key_ || sent_to_ != callee.spec->id;
+    if (may_have_arrived_ && needs_date && made_ != WallTime{}) input.made_at = made_;
     sent_to_ = callee.spec->id;
     sent_at_ = owner_.loop_.now();
     is_repeat_ = std::exchange(may_have_arrived_, true);
@@ -144,6 +158,10 @@ class SiblingCalls::SiblingCall {
     end({.body = "the outcome is unknown: " + callee_ + " was stopped and deployed anew"});
   }
 
+  void end_as_forgotten() {
+    end({.body = "the outcome is unknown: " + callee_ + " no longer has its reply"});
+  }
+
   // When the answer came here may depend on the callee's hosts. When it is to leave does not.
   void hold(const gateway::Answer& answer) {
     const RealTime now = owner_.loop_.now();
@@ -161,17 +179,17 @@ class SiblingCalls::SiblingCall {
       return send_again(std::string(answer.reason));
     }
     const Response& response = answer.reply.response;
-    if (response.body == problem::kOlderThanGuest.body) return end_at_a_namesake();
-    // What is replayed is the callee's reply, even if it passes one of Tercet's errors on.
-    const bool may_be_of_the_repeat = is_repeat_ && !answer.reply.replayed;
-    if (may_be_of_the_repeat && response.body == problem::kKeyTooOld.body)
-      return end({.body = "the outcome is unknown: " + callee_ + " no longer has its reply"});
-    // A refusal is not recorded under the key, so Tercet's says nothing of an earlier sending. The
-    // callee's own shows that none had been carried out, and stands once none can still arrive.
-    if (may_be_of_the_repeat && problem::is_refusal(response)) {
-      const bool is_callees = !problem::is_tercets_refusal(response);
-      if (is_callees) pause_ = std::max(pause_, strays_gone_at_ - owner_.loop_.now());
-      if (!is_callees || sent_at_ < strays_gone_at_)
+    // A repeat's failure is believed only if it is marked as the callee's. Tercet's own refusals,
+    // whatever their words, say nothing of an earlier sending, and are never recorded under the
+    // key. The callee's failure is, so it comes back as a replay when it is asked for again.
+    if (is_repeat_ && !answer.reply.replayed && response.status >= 400) {
+      // These two will not change, so the caller is spared the wait for its timeout.
+      if (response.body == problem::kOlderThanGuest.body) return end_at_a_namesake();
+      if (response.body == problem::kKeyTooOld.body) return end_as_forgotten();
+      // That shows that no sending had been carried out, and stands once none can still arrive.
+      const bool is_declined = says_nothing_was_done(response);
+      if (is_declined) pause_ = std::max(pause_, strays_gone_at_ - owner_.loop_.now());
+      if (!is_declined || sent_at_ < strays_gone_at_)
         return send_again(fmt::format("a repeat of it got {}", response.status));
     }
     if (response.status < 200 || response.status > 599)

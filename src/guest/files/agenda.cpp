@@ -146,6 +146,7 @@ void Agenda::note_failure(const AgendaEntry& webhook) {
   if (!entry) return;
   entry->progress.last_status = webhook.progress.last_status;
   entry->progress.renewed_keys = webhook.progress.renewed_keys;
+  entry->progress.is_in_doubt = webhook.progress.is_in_doubt;
   rewrite_record(*entry);
 }
 

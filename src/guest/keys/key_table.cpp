@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "common/exchange/large_body.h"
+#include "common/exchange/siblings.h"
 #include "common/spec/replica_memory.h"
 
 namespace tercet::replica {
@@ -107,6 +108,17 @@ bool KeyTable::predates_restore(Stamp stamp, VirtualTime now) const {
   return stamp <= stamp_at({}) ||
          (restored_at_ && stamp <= *restored_at_ && stamp >= *restored_at_ - lifetime_ / 1ms &&
           clocks_.measured(now) < 2 * lifetime_);
+}
+
+bool KeyTable::may_have_forgotten(Stamp first_use, VirtualTime now) const {
+  const Stamp arrived = arrivals_.empty() ? stamp_at(now) : arrivals_.front().stamp;
+  return first_use < arrived - surely_remembered_for(lifetime_) / 1ms ||
+         predates_restore(first_use, now) ||
+         forgotten_.contains({.stamp = first_use}, stamp_at(now));
+}
+
+void KeyTable::note_expired_keys(VirtualTime now) {
+  forgotten_.stamps().add(std::max<Stamp>(0, stamp_at(now - surely_remembered_for(lifetime_))));
 }
 
 bool KeyTable::may_be_of_its_original(const Key& key, VirtualTime now) const {

@@ -90,6 +90,9 @@ class KeyTable {
     while (!arrivals_.empty() && arrivals_.front().batch < batch) arrivals_.pop_front();
   }
 
+  // Before the lifetime is raised, so that may_have_forgotten() goes by the shortest one.
+  void note_expired_keys(VirtualTime now);
+  Duration lifetime() const { return lifetime_; }
   // Its memories must have the capacity for them. What lower limits leave no room for is forgotten
   // and freed at once, since placement counts only what the limits allow.
   void set_limits(const GuestSpec& spec, VirtualTime now);
@@ -109,6 +112,8 @@ class KeyTable {
   bool has(const Key& key, VirtualTime now) const;
   // What the age of such a key makes of it, if it has come from a client just now.
   Finding judge_age(const Key& key, VirtualTime now) const;
+  // Whether an ordinary key that it lacks may have been used at that time, by another calendar.
+  bool may_have_forgotten(Stamp first_use, VirtualTime now) const;
   // Whether a fork's original may have taken a key whose age does not show that: an ordinary one,
   // or a UUIDv7 from a fast clock.
   bool may_be_of_its_original(const Key& key, VirtualTime now) const;

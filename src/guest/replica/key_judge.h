@@ -55,6 +55,10 @@ class KeyJudge {
   // Refuses limits under which keys would be forgotten within their lifetime.
   Result<> check_fits(const Revision& next) const;
 
+  // After an upgrade. The memories must have the capacity for the new limits. A longer lifetime
+  // brings back no key that has expired.
+  void follow_settings(VirtualTime now);
+
   // Both learn of a callers' token.
   void on_request(const ClientInput& request, VirtualTime now);
   void on_logged_token(const CheckedToken& token, VirtualTime now);
@@ -68,6 +72,7 @@ class KeyJudge {
   CallerIdentity caller_of(const ClientInput& input) const;
   uint64_t signatures_in(const ClientInput& input) const;
   bool predates_guest(const Attempt& attempt) const;
+  bool is_late_repeat(const Attempt& attempt) const;
   KeyTable::Finding admit(const Attempt& attempt);
 
   const GuestSpec& spec_;

@@ -8,6 +8,28 @@
 
 namespace tercet::protocol {
 
+void Timekeeper::note(const Entry& entry) {
+  if (!entry.clocks) return;
+  const WallTime before = std::exchange(setting_, *entry.clocks).calendar_origin;
+  // The checkpoint at which a log starts only repeats an older setting.
+  if (std::exchange(has_noted_setting_, true) || !entry.checkpoint)
+    note_former_origin(before, entry.anchor);
+}
+
+void Timekeeper::note_former_origin(WallTime origin, VirtualTime until) {
+  if (origin == setting_.calendar_origin) return;
+  former_origins_.push_back({origin, until});
+  if (former_origins_.size() <= kMaxFormerOrigins) return;
+  former_origins_[1].origin = std::min(former_origins_[0].origin, former_origins_[1].origin);
+  former_origins_.erase(former_origins_.begin());
+}
+
+Duration Timekeeper::time_between(VirtualTime then, VirtualTime now) const {
+  const auto former = std::ranges::lower_bound(former_origins_, then, {}, &FormerOrigin::until);
+  if (former == former_origins_.end()) return now - then;
+  return now - then + std::max<Duration>(setting_.calendar_origin - former->origin, 0ns);
+}
+
 VirtualTime Timekeeper::start(WallTime own_calendar) {
   const Duration age = std::max<Duration>(own_calendar - setting_.calendar_origin, 0ns);
   skipped_at_start_ = age - std::min(age, kMaxGap);
@@ -55,6 +77,7 @@ void Timekeeper::set_clocks(Entry& entry, const CalendarVote& vote, Duration clo
     TERCET_PROBE("timekeeper: corrected the calendar");
     setting_.calendar_origin += ahead;
   }
+  note_former_origin(before.calendar_origin, entry.anchor);
   // The log may come to start at a checkpoint, and whoever adopts it must know the setting.
   if (setting_ != before || entry.checkpoint) entry.clocks = setting_;
 }

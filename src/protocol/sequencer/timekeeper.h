@@ -23,9 +23,12 @@ class Timekeeper {
   explicit Timekeeper(WallTime born) : setting_{born} {}
 
   // Call it for each entry of the adopted log, in order.
-  void note(const Entry& entry) { setting_ = entry.clocks.value_or(setting_); }
+  void note(const Entry& entry);
 
   const ClockSetting& setting() const { return setting_; }
+  // The most that may have passed. Monotonic clocks stand still while their machines sleep, so it
+  // includes whatever the calendar has gained since `then`.
+  Duration time_between(VirtualTime then, VirtualTime now) const;
 
   // Where a guest's clock begins, if it has no log yet. No seat has been heard by then.
   VirtualTime start(WallTime own_calendar);
@@ -46,7 +49,17 @@ class Timekeeper {
   }
 
  private:
+  struct FormerOrigin {
+    WallTime origin;
+    VirtualTime until;
+  };
+  static constexpr size_t kMaxFormerOrigins = 16;
+
+  void note_former_origin(WallTime origin, VirtualTime until);
+
   ClockSetting setting_;
+  bool has_noted_setting_ = false;
+  std::vector<FormerOrigin> former_origins_;  // Oldest first.
   // From start() until the next entry: what a slow start took beyond the time that the guest runs.
   Duration skipped_at_start_{};
   // From resume() until the epoch's first entry: how far monotonic clocks vouch for virtual time.

@@ -19,13 +19,15 @@ class SiblingCallsTest : public testing::Test {
                 Arrival) {
            keys.emplace_back(input.key);
            made_at = input.made_at;
+           sent_headers = input.request.headers;
            respond_to_last = std::move(respond);
          }});
   }
   ~SiblingCallsTest() override { process.loop.stop(); }
 
   void place(Duration timeout = 10s) {
-    calls.place(shop, "books", {timeout, {"POST", "http://books.tercet"}, stamped({1, 2}, 1234)},
+    calls.place(shop, "books",
+                {timeout, {"POST", "http://books.tercet", headers}, stamped({1, 2}, stamp)},
                 {[this](const Response& response) {
                    result = {response.status, Bytes(response.headers), Bytes(response.body)};
                  },
@@ -50,7 +52,10 @@ class SiblingCallsTest : public testing::Test {
   SiblingCalls calls{process.loop, clock, turns};
   GuestSpec shop{.name = "shop", .tenant = "ann"};
   GuestSpec callee{.tenant = "ann"};
+  Bytes headers;  // Of the next call.
+  Stamp stamp = 1234;
   std::vector<Bytes> keys;
+  Bytes sent_headers;
   std::optional<WallTime> made_at;
   gateway::Respond respond_to_last;
   Task read_on;
@@ -71,9 +76,54 @@ TEST_F(SiblingCallsTest, ARefusalIsTheResultOnlyIfNoOtherSendingCanHaveArrived) 
   reply(problem::kHalted);
   EXPECT_FALSE(result);
   reply({402});
+  EXPECT_FALSE(result);
+  answer({.verdict = gateway::Verdict::kReplied, .reply = {.replayed = true, .response = {402}}});
   EXPECT_EQ(result.value().status, 402);
-  EXPECT_EQ(std::ranges::count(keys, keys[0]), 6);
+  EXPECT_EQ(std::ranges::count(keys, keys[0]), 7);
   EXPECT_EQ(stamp_of(keys[0]), 1234);
+}
+
+TEST_F(SiblingCallsTest, NoRefusalOfARepeatIsBelievedWhateverItsWords) {
+  inherited.emplace();
+  for (const uint16_t status : {400, 401, 410, 413, 423, 503}) {
+    place();
+    while (!result) reply({status, "", "words that no list has"});
+    EXPECT_EQ(std::exchange(result, {}).value().status, 0) << status;
+  }
+}
+
+TEST_F(SiblingCallsTest, ARepeatUnderTheGuestsOwnKeyIsDatedWithinOneEpochToo) {
+  callee.format = Format::kSixth;
+  headers = "Idempotency-Key: own\r\n";
+  place();
+  EXPECT_FALSE(made_at);
+  answer({.verdict = gateway::Verdict::kUnknown});
+  EXPECT_EQ(made_at, WallTime(1234ms));
+}
+
+TEST_F(SiblingCallsTest, AWebhooksLaterAttemptIsARepeatOfItsFirst) {
+  callee.format = Format::kSixth;
+  headers = "Idempotency-Key: own\r\ntercet-first-sent: 1000\r\n";
+  place();
+  EXPECT_EQ(made_at, WallTime(1s));
+  EXPECT_EQ(sent_headers.find("first-sent"), Bytes::npos);
+  reply(problem::kKeyTooOld);
+  EXPECT_EQ(result.value().status, 0);
+}
+
+TEST_F(SiblingCallsTest, ACalleeOfFormat5GetsNoRepeatBeyondItsKeysLifetime) {
+  callee.format = Format::kFifth;
+  callee.key_lifetime = 30s;
+  headers = "Idempotency-Key: own\r\n";
+  inherited.emplace();
+  stamp = (process.loop.wall_time() - 20s).time_since_epoch() / 1ms;
+  place(60s);
+  ASSERT_EQ(keys.size(), 1u);
+  process.loop.pause_for(10s);
+  answer({.verdict = gateway::Verdict::kUnknown});
+  pass(11s);
+  EXPECT_EQ(keys.size(), 1u);
+  EXPECT_TRUE(result.value().body.starts_with("the outcome is unknown"));
 }
 
 TEST_F(SiblingCallsTest, AReplayedReplyIsTheResultEvenIfItPassesOnOneOfTercetsErrors) {

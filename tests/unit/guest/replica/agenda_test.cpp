@@ -1,4 +1,6 @@
 // Timers, the outbox and secrets, on the guest's clock.
+#include "common/exchange/siblings.h"
+#include "common/exchange/unsent_call.h"
 #include "unit/guest/replica/notifier.h"
 
 namespace tercet::replica {
@@ -102,6 +104,32 @@ TEST(Outbox, TakesANewKeyOnlyAfterAFailureThatWasReplayedAndKeepsItsId) {
     const Bytes id = attempts[0].substr(ByteView("Idempotency-Key: ").size(), 36);
     for (const Bytes& headers : attempts)
       EXPECT_EQ(headers.ends_with("Webhook-Id: " + id + "\r\n"), format == Format::kSixth);
+  }
+}
+
+TEST(Outbox, DatesAnAttemptToASiblingIfAnUnansweredOneMayHaveArrived) {
+  for (const Format format : {Format::kFifth, Format::kSixth}) {
+    GuestSpec spec = Notifier::spec();
+    spec.format = format;
+    Notifier shop(spec);
+    const VirtualTime sent = shop.ask({"/send", "http://books.tercet/"}).at;
+    const Stamp stamp = (spec.born + sent.time_since_epoch()).time_since_epoch() / 1ms;
+    std::string dated;
+    for (const Response& result :
+         {unsent_call(""), Response{}, unsent_call(""), Response{500}, Response{200}}) {
+      std::vector<Output> calls;
+      while ((calls = shop.new_calls()).empty()) shop.run_for(1s);
+      const ByteView headers = Notifier::request_of(calls.at(0)).headers;
+      const size_t found = headers.find(kFirstSentHeader);
+      dated += found == ByteView::npos ? '-' : 'D';
+      if (found != ByteView::npos) {
+        const Bytes value(headers.substr(found + kFirstSentHeader.size() + 1));
+        EXPECT_LE(std::abs(std::stoll(value) - stamp), 1);
+      }
+      shop.deliver(CallResult{calls[0].id, result});
+      shop.restore();
+    }
+    EXPECT_EQ(dated, format == Format::kSixth ? "--DD-" : "-----");
   }
 }
 

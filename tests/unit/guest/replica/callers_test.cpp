@@ -201,6 +201,44 @@ TEST_F(KeysOfCallers, OnlyTercetsOwnHeaderFreesAKey) {
   }
 }
 
+class RepeatsOfSiblings : public KeysOfCallers {
+ protected:
+  void SetUp() override {
+    if (test::tested_format() < Format::kSixth) GTEST_SKIP();
+    start_with_room(100, 100, 30s);
+    driver.run_for(10s);
+  }
+  WallTime calendar() { return driver.replica().clocks().calendar(driver.now()); }
+  Received repeat(const std::string& key, WallTime made_at) {
+    const InputId call = driver.deliver(ClientInput{
+        .key = key, .request = {"POST", "/count"}, .caller = CallerIdentity{}, .made_at = made_at});
+    driver.run_for(10ms);
+    return driver.reply_to(call).value();
+  }
+};
+
+TEST_F(RepeatsOfSiblings, AreRefusedOnceTheirKeyMayHaveExpired) {
+  const WallTime made = calendar();
+  ASSERT_EQ(repeat("key", made).status, 200);
+  driver.run_for(20s);
+  EXPECT_TRUE(repeat("key", made).replayed);
+  EXPECT_EQ(repeat("one that had not arrived", made).status, 200);
+  driver.run_for(11s);
+  EXPECT_EQ(repeat("key", made).status, 410);
+  EXPECT_EQ(repeat("key", made + 1500ms).status, 410) << "its caller's calendar may be ahead";
+}
+
+TEST_F(RepeatsOfSiblings, GoByTheShortestLifetimeSinceTheirCall) {
+  const WallTime made = calendar();
+  ASSERT_EQ(repeat("key", made).status, 200);
+  driver.run_for(31s);
+  ASSERT_EQ(repeat("one that takes its place", calendar()).status, 200);
+  spec.key_lifetime = 24h;
+  ASSERT_EQ(driver.upgrade(spec, /*force=*/true), "");
+  EXPECT_EQ(repeat("key", made).status, 410);
+  EXPECT_EQ(repeat("a later one", calendar() - 10s).status, 200);
+}
+
 TEST_F(KeysOfCallers, AnUpgradeChangesWhichHeadersAreCompared) {
   spec.key_headers.value = {.compared = {"X-Real-IP"}, .ignored = {"Try"}};
   ASSERT_EQ(driver.upgrade(spec, /*force=*/true), "");

@@ -22,6 +22,27 @@ TEST(Timekeeper, AgesKeysByWhatSeatsHaveMeasured) {
   EXPECT_EQ(measured_age({}), 10s);
 }
 
+TEST(Timekeeper, CountsASleepThatOnlyCalendarsHaveSeenInTheAgeOfWhatCameBeforeIt) {
+  const WallTime born(1000h);
+  Timekeeper timekeeper(born), successor(born);
+  Entry entry{.anchor = at(10s)};
+  timekeeper.set_clocks(entry, {.gateway = {"m1", born + 48h + 10s}}, 10s);
+  successor.note(entry);
+  for (const Timekeeper& each : {timekeeper, successor}) {
+    EXPECT_EQ(each.time_between(at(9s), at(12s)), 48h + 3s);
+    EXPECT_EQ(each.time_between(at(11s), at(12s)), 1s);
+  }
+}
+
+TEST(Timekeeper, TakesTheSettingWithWhichALogStartsForNoSleep) {
+  const WallTime born(1000h);
+  Timekeeper timekeeper(born);
+  Entry first{.anchor = at(10s), .checkpoint = true};
+  first.clocks = {born + 48h};
+  timekeeper.note(first);
+  EXPECT_EQ(timekeeper.time_between(at(9s), at(12s)), 3s);
+}
+
 // It would jump ahead at the next restore, and timers would then fire early.
 TEST(Timekeeper, LeavesNoCalendarBehindAfterASlowStart) {
   const WallTime born(1000h);
