@@ -71,6 +71,15 @@ KeyHistory::Finding KeyTable::find_in_history(const Key& key, VirtualTime now) c
   return goes_to_uuids(key) ? std::max(finding, uuids_.find(key, measured)) : finding;
 }
 
+std::optional<Bytes> KeyTable::reply_to_another_request(const Key& key, VirtualTime now) const {
+  Remembered found;
+  const auto record = find_record(key.name, found);
+  if (!record || record->key.fingerprint == key.fingerprint || has_expired(*record, now) ||
+      record->response_size == 0 || is_large(record->response_size))
+    return std::nullopt;
+  return reply_of(found);
+}
+
 size_t KeyTable::find_large_reply(const Key& key) const {
   Remembered found;
   const auto record = find_record(key.name, found);

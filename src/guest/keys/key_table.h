@@ -104,6 +104,8 @@ class KeyTable {
   static Bytes reply_of(const Remembered& first) {
     return first.queue->response_at(first.position);
   }
+  // The encoded reply under this key's name, if that had another fingerprint and is not large.
+  std::optional<Bytes> reply_to_another_request(const Key& key, VirtualTime now) const;
   // Zero if it has none.
   size_t size_of_large_reply(const Key& key) const {
     return replies_.has_large_reply() || reads_.has_large_reply() ? find_large_reply(key) : 0;

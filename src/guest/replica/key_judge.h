@@ -45,6 +45,9 @@ class KeyJudge {
   // is not carried out again. Returns `key` for any other.
   Key as_first_used(const Key& key, const ClientInput& input, const OpenRequests& open,
                     const KeptRequests& kept, VirtualTime now) const;
+  // The key under which a request is judged that follows the redirects which `key` has had. Empty
+  // if it needs none. Returns `key` for any other request. See redirects.h.
+  std::optional<Key> after_redirects(Key key, const Request& request, VirtualTime now) const;
   Verdict judge(const Attempt& attempt, const OpenRequests& open);
   // Whether it comes from the caller whose Key::credentials are `recorded`.
   bool is_same_caller(uint64_t recorded, const ClientInput& input) const;
