@@ -40,6 +40,9 @@ class Directory {
   // If not, an Unknown guest may be one that a rebuild has yet to bring back or that this gateway
   // has yet to hear of, and gets 503.
   virtual bool are_all_listed() const { return true; }
+  // If not, a guest's tokens or this gateway's tenant may have changed, so neither gives a final
+  // refusal.
+  virtual bool is_fresh() const { return true; }
   // Whether a load balancer should send clients here.
   virtual bool is_healthy() const { return true; }
 };

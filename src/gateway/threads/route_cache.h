@@ -21,7 +21,8 @@ class RouteCache final : public front::Directory {
 
   Location locate(ByteView name) const override;
   Location locate_by_host(ByteView headers) const override;
-  bool are_all_listed() const override { return are_all_listed_ && real_now() < fresh_until_; }
+  bool are_all_listed() const override { return are_all_listed_ && is_fresh(); }
+  bool is_fresh() const override { return real_now() < fresh_until_; }
   bool is_healthy() const override;
   bool is_local(GuestId guest) const { return local_.contains(guest); }
 

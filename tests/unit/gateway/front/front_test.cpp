@@ -44,9 +44,11 @@ class FrontTest : public test::LoopTest, private Directory {
     return has_host ? Location(Here{&spec}) : Unknown{};
   }
   bool is_healthy() const override { return healthy; }
+  bool is_fresh() const override { return fresh; }
 
   GuestSpec spec;
   bool healthy = true;
+  bool fresh = true;
   bool has_host = false;
   gateway::Answer answer{Verdict::kReplied, {false, {200, {}, "reply"}}};
   std::optional<Submitted> submitted;
@@ -185,6 +187,20 @@ TEST_F(FrontTest, AGuestCannotSplitAResponseOrSpeakForTheGateway) {
   EXPECT_EQ(http::find_header(call("/g/shop").headers, "idempotent-replayed"), "true");
   answer.reply.response.status = 101;
   EXPECT_EQ(call("/g/shop").status, 502);
+}
+
+TEST_F(FrontTest, AGatewayThatIsOutOfTouchTurnsNoCallerAwayForGood) {
+  spec.caller_token_hash = to_hex(sha256("old"));
+  fresh = false;
+  for (const char* target : {"/g/shop", "/g/far", "/files/shop"}) {
+    for (const char* headers : {"", "Authorization: Bearer new\r\n"}) {
+      const http::OwnedResponse refusal = call(target, headers);
+      EXPECT_EQ(refusal.status, 503) << target;
+      EXPECT_TRUE(http::find_header(refusal.headers, "retry-after"));
+      EXPECT_FALSE(submitted);
+    }
+  }
+  EXPECT_EQ(call("/g/shop", "Authorization: Bearer old\r\n").status, 200);
 }
 
 TEST_F(FrontTest, AGuestMayRequireATokenThatItNeverSees) {
