@@ -9,6 +9,7 @@ import json
 import os
 import pathlib
 import signal
+import socket
 import ssl
 import subprocess
 import time
@@ -17,7 +18,7 @@ from harness import BUILD, ClusterTest, request, wait_until
 from marks import quiet
 from open_bugs import demand, open_bug
 from payers import Curl, H2load, Program
-from proxies import Proxy
+from proxies import PORT, Proxy
 
 HERE = pathlib.Path(__file__).parent
 TOKEN = "sk_test_sesame"
@@ -172,6 +173,19 @@ class Clients(ClusterTest):
             wait_until("the guest has them all", lambda: self.counts() == {7: len(waiting)})
             self.cluster.kill("g1", "g2", "g3")
             self.assertEqual([each.result() for each in waiting], ["504"] * len(waiting))
+
+    def test_a_client_that_closes_its_sending_half_is_not_told_that_its_payment_was_refused(self):
+        self.await_guest("shop")
+        for number, (kind, proxy) in enumerate(self.proxies.items()):
+            with self.subTest(kind), self.trust.wrap_socket(
+                    socket.create_connection((proxy.address, PORT)), server_hostname=proxy.address) as link:
+                link.sendall(f"POST /g/shop/v1/refunds HTTP/1.1\r\nHost: shop\r\nAuthorization: Bearer {TOKEN}\r\n"
+                             f"Connection: close\r\nContent-Length: 13\r\n\r\ndescription={number}".encode())
+                wait_until("the guest has it", lambda: number in self.counts())
+                socket.socket.shutdown(link, socket.SHUT_WR)  # The method of SSLSocket would end TLS.
+                head, _, body = link.makefile().read().partition("\n\n")
+                if head or kind == "haproxy":
+                    self.assertEqual((head.split()[1], json.loads(body)["error"]["type"]), ("504", "api_error"))
 
     @quiet
     def test_a_frozen_gateway_keeps_few_requests_and_none_for_long(self):
