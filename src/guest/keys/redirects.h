@@ -15,7 +15,7 @@ namespace tercet::replica {
 enum class Sequel : uint8_t {
   kNone,
   kRead,    // A GET or a HEAD, which needs no key.
-  kResent,  // After 307 or 308, the same request at the new place. It needs a key of its own.
+  kResent,  // Another method, at the new place. It needs a key of its own.
 };
 
 // Whether `target`, which is below the guest's URL, can be where `location` leads. The URL that the
@@ -37,10 +37,13 @@ inline bool may_lead_to(ByteView location, ByteView target) {
 
 // What `request` is to the client that got `reply` for another request.
 inline Sequel sequel_to(const Response& reply, const Request& request) {
-  const bool keeps_method = reply.status == 307 || reply.status == 308;
-  if (!keeps_method && (reply.status < 301 || reply.status > 303)) return Sequel::kNone;
+  const bool has_moved = reply.status == 301 || reply.status == 307 || reply.status == 308;
+  if (!has_moved && reply.status != 302 && reply.status != 303) return Sequel::kNone;
   if (request.method == "GET" || request.method == "HEAD") return Sequel::kRead;
-  for (ByteView rest = reply.headers; keeps_method && !rest.empty();) {
+  // A form that has paid may redirect to itself, and be sent again with another boundary. But
+  // `curl -X POST` keeps only its method.
+  if (!has_moved && !request.body.empty()) return Sequel::kNone;
+  for (ByteView rest = reply.headers; !rest.empty();) {
     const bool is_location =
         header_lines::is_named(header_lines::take_until(rest, ':'), "location");
     const ByteView value = header_lines::take_until(rest, '\n');

@@ -31,7 +31,7 @@ TEST_F(KeysAfterRedirects, LetAReadThroughAndStillReplayTheFirstRequest) {
 }
 
 TEST_F(KeysAfterRedirects, CarryARequestOutOnceAtItsNewPlace) {
-  for (const int status : {307, 308}) {
+  for (const int status : {301, 307, 308}) {
     const std::string key = std::to_string(status);
     redirect(status, key);
     const Received first = driver.ask({"/count", "order", key});
@@ -46,6 +46,12 @@ TEST_F(KeysAfterRedirects, CarryARequestOutOnceAtItsNewPlace) {
   }
 }
 
+TEST_F(KeysAfterRedirects, ServeAClientThatKeepsItsMethodAndDropsItsBody) {
+  redirect(303, "key");
+  EXPECT_EQ(driver.ask({"/count", "", "key"}).status, 200);
+  EXPECT_TRUE(driver.ask({"/count", "", "key"}).replayed);
+}
+
 TEST_F(KeysAfterRedirects, FollowAChain) {
   redirect(308, "key", "/headers/303");
   ASSERT_EQ(redirect(303, "key").status, 303);
@@ -55,7 +61,7 @@ TEST_F(KeysAfterRedirects, FollowAChain) {
 
 TEST_F(KeysAfterRedirects, LetNoOtherRequestThrough) {
   redirect(303, "paid");
-  EXPECT_EQ(driver.ask({"/count", "", "paid"}).status, 422);
+  EXPECT_EQ(driver.ask({"/count", "the form again", "paid"}).status, 422);
   redirect(307, "moved");
   EXPECT_EQ(redirect(307, "moved", "/another-body").status, 422);
   driver.ask({"/count", "", "answered"});
