@@ -140,6 +140,7 @@ class SiblingCalls::SiblingCall {
     const bool needs_date = handler_.inherited || has_own_key_ || sent_to_ != callee.spec->id;
     if (may_have_arrived_ && needs_date && made_ != WallTime{}) input.made_at = made_;
     sent_to_ = callee.spec->id;
+    succession_ = succession_of(*callee.spec);
     sent_at_ = owner_.loop_.now();
     is_repeat_ = std::exchange(may_have_arrived_, true);
     if (is_repeat_) TERCET_PROBE("calls: one to a sibling was sent again");
@@ -150,8 +151,11 @@ class SiblingCalls::SiblingCall {
 
   // Whether an earlier sending would have gone to another guest, whose keys this one lacks.
   bool is_a_namesake(const GuestSpec& callee) const {
-    return callee.archive.value.restored_as == RestoredAs::kNothing && sent_to_ &&
-           sent_to_ != callee.id;
+    if (!sent_to_ || sent_to_ == callee.id) return false;
+    const ArchiveSettings& archive = callee.archive.value;
+    // A fork refuses every key that it lacks and that is older than itself.
+    return archive.restored_as == RestoredAs::kNothing ||
+           (archive.is_continuation() && succession_of(callee) != succession_);
   }
 
   void end_at_a_namesake() {
@@ -260,7 +264,8 @@ class SiblingCalls::SiblingCall {
   const gateway::CallHandler handler_;
   std::optional<RealTime> missing_since_;  // The callee has not been listed since then.
   std::optional<GuestId> sent_to_;
-  WallTime made_;  // By the caller's calendar.
+  GuestId succession_;  // Of that guest.
+  WallTime made_;       // By the caller's calendar.
   std::list<SiblingCall>::iterator place_;
   Bytes key_;
   Bytes encoded_;  // The Request that the callee gets.

@@ -226,6 +226,21 @@ TEST_F(SiblingCallsTest, AnInheritedCallIsDatedSoThatANewerNamesakeRefusesIt) {
   EXPECT_NE(made_at.value(), WallTime{});
 }
 
+TEST_F(SiblingCallsTest, ARepeatGoesToItsCalleesContinuationAndNotToANamesakes) {
+  for (const uint64_t continued : {1, 2}) {
+    callee = {.id = {1}, .tenant = "ann"};
+    keys.clear();
+    place();
+    callee.id = {3};
+    callee.archive.value = {
+        .succession = {continued}, .generation = 1, .restored_as = RestoredAs::kContinuation};
+    answer({.verdict = gateway::Verdict::kUnknown});
+    ASSERT_EQ(keys.size(), continued == 1 ? 2u : 1u);
+    if (continued == 1) reply({200});
+    EXPECT_EQ(result.value().status, continued == 1 ? 200 : 0);
+  }
+}
+
 TEST_F(SiblingCallsTest, AResultThatIsPassedOnFreesNoKey) {
   place();
   reply({429,
