@@ -109,6 +109,9 @@ TEST_F(FrontTest, ALocationThatMeansTheGuestGetsThePrefixThatItsClientUsed) {
                                     {"/", "/g/shop/"},
                                     {"http://shop/reports/", "/g/shop/reports/"},
                                     {"http://shop?a", "/g/shop?a"},
+                                    {"http://SHOP/a", "/g/shop/a"},
+                                    {"http://shop.12/a", "/g/shop/a"},
+                                    {"http://shop.1a/a", "http://shop.1a/a"},
                                     {"http://shop/g/shop/a", "/g/shop/a"}}) {
     EXPECT_EQ(location_for("/g/shop/reports", "Location", given), sent);
     EXPECT_EQ(location_for("/g/shop/reports", "content-location", given), sent);
