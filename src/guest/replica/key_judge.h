@@ -45,6 +45,9 @@ class KeyJudge {
   // is not carried out again. Returns `key` for any other.
   Key as_first_used(const Key& key, const ClientInput& input, const OpenRequests& open,
                     const KeptRequests& kept, VirtualTime now) const;
+  // The key under which a request is judged that follows the redirects which `key` has had. Empty
+  // if it needs none. Returns `key` for any other request. See redirects.h.
+  std::optional<Key> after_redirects(Key key, const Request& request, VirtualTime now) const;
   Verdict judge(const Attempt& attempt, const OpenRequests& open);
   // Whether it comes from the caller whose Key::credentials are `recorded`.
   bool is_same_caller(uint64_t recorded, const ClientInput& input) const;
@@ -54,6 +57,10 @@ class KeyJudge {
   }
   // Refuses limits under which keys would be forgotten within their lifetime.
   Result<> check_fits(const Revision& next) const;
+
+  // After an upgrade. The memories must have the capacity for the new limits. A longer lifetime
+  // brings back no key that has expired.
+  void follow_settings(VirtualTime now);
 
   // Both learn of a callers' token.
   void on_request(const ClientInput& request, VirtualTime now);
@@ -68,6 +75,7 @@ class KeyJudge {
   CallerIdentity caller_of(const ClientInput& input) const;
   uint64_t signatures_in(const ClientInput& input) const;
   bool predates_guest(const Attempt& attempt) const;
+  bool is_late_repeat(const Attempt& attempt) const;
   KeyTable::Finding admit(const Attempt& attempt);
 
   const GuestSpec& spec_;
