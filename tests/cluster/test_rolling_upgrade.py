@@ -135,6 +135,16 @@ class SettingsHalfway(ClusterTest):
         self.assertEqual(cluster.guest("shop")["clock_format"], LAST_FORMAT)
 
 
+class NewCommands(ClusterTest):
+    def test_they_upgrade_a_guest_and_set_its_secret_under_a_leader_of_the_last_release(self):
+        cluster = self.start(nodes_build=LAST_RELEASE, hosts=3)
+        cluster.deploy("shop")
+        (secret := cluster.folder / "secret").write_text("sesame")
+        cluster.run("secret", "set", "shop", "key", secret)
+        cluster.run("upgrade", "shop", "--rate-limit=100")
+        self.assertEqual((cluster.report("secret", "list", "shop"), cluster.guest("shop")["revision"]), (["key"], 2))
+
+
 class NewerBackups(ClusterTest):
     def test_they_are_refused_until_the_cluster_has_their_format(self):
         newer, key = self.start(hosts=3), fresh_key() | {"Authorization": "Bearer ours"}

@@ -203,7 +203,7 @@ Result<api::GuestView> Cluster::upgrade(const std::string& name, api::UpgradeReq
   constexpr uint16_t kUnauthorized = 401, kNotFound = 404, kOutcomeUnknown = 504;
   std::random_device entropy;
   upgrade.id = fmt::format("{:08x}{:08x}{:08x}", entropy(), entropy(), entropy());
-  json::Value choices = json::to_value(upgrade);
+  json::Value choices = choices_of(upgrade);
   std::get<json::Object>(choices.held).emplace_back("wasm", upload_of(wasm));
   const Bytes body = json::print_value(choices, false);
 
