@@ -42,8 +42,8 @@ static JSValue outcome(JSContext* js, const char* path, int result) {
 static JSValue read_file(JSContext* js, const char* path) {
   struct stat status;
   if (stat(path, &status) != 0) return throw_errno(js, path);
-  errno = EISDIR;
-  const int file = S_ISDIR(status.st_mode) ? -1 : open(path, O_RDONLY);
+  errno = S_ISDIR(status.st_mode) ? EISDIR : EINVAL;  // /dev/urandom has no end.
+  const int file = S_ISREG(status.st_mode) ? open(path, O_RDONLY) : -1;
   if (file < 0) return throw_errno(js, path);
   const size_t size = status.st_size;
   char* bytes = js_malloc(js, size + 1);

@@ -100,6 +100,8 @@ constexpr Rule has_feeds{Format::kSixth};
 // Each attempt of a webhook has Webhook-Id, and takes a new idempotency key after a failure that
 // was replayed. It goes by the settings too.
 constexpr Rule renews_webhook_keys{Format::kSixth};
+// A program that starts under such settings can open /dev/urandom: see process/file_calls.h.
+constexpr Rule has_random_devices{Format::kSixth};
 
 // The room for ordinary keys grows with use: see key_room.h. It goes by the format of the state.
 constexpr Rule grows_key_room{Format::kSixth};

@@ -15,13 +15,13 @@ namespace tercet::files {
 struct OpenFile {
   static constexpr uint16_t kNonBlocking = 4;
 
-  // Empty for a socket, and for a standard stream, which reads nothing or writes the log.
+  // Empty for a socket, a device, and a standard stream, which reads nothing or writes the log.
   std::optional<NodeId> node;
   bool readable = false;
   bool writable = false;
   bool is_preopened = false;
   uint16_t flags = 0;   // WASI's fdflags.
-  uint64_t offset = 0;  // A socket has no offset, and keeps its number here.
+  uint64_t offset = 0;  // A socket or a device has no offset, and keeps its number here.
 
   static OpenFile of_socket(uint64_t socket, uint16_t flags) {
     return {.readable = true, .writable = true, .flags = flags, .offset = socket};
@@ -29,6 +29,13 @@ struct OpenFile {
   // No standard stream goes both ways.
   bool is_socket() const { return !node && readable && writable; }
   uint64_t socket() const { return offset; }
+
+  // Devices are numbered from 1, which tells them from stdin.
+  static OpenFile of_device(uint64_t device, uint16_t flags) {
+    return {.readable = true, .flags = flags, .offset = device};
+  }
+  uint64_t device() const { return node || writable ? 0 : offset; }
+
   bool blocks() const { return (flags & kNonBlocking) == 0; }
 
   TERCET_FIELDS(node, readable, writable, is_preopened, flags, offset)

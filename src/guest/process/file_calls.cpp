@@ -1,5 +1,9 @@
 #include "guest/process/file_calls.h"
 
+#include <sodium.h>
+
+#include "common/base/format_rules.h"
+
 namespace tercet::guest {
 
 using files::NodeId;
@@ -58,6 +62,52 @@ Outcome<> set_times(ProcessContext& context, NodeId node, Arguments arguments) {
   }
   context.files->nodes().put(node, attributes);
   return {};
+}
+
+namespace {
+
+constexpr std::string_view kDevicePaths[] = {"/dev/urandom", "/dev/random"};
+
+}  // namespace
+
+uint32_t count_random_devices(Format format) {
+  return format_rules::has_random_devices(format) ? std::size(kDevicePaths) : 0;
+}
+
+void preopen_random_devices(files::DescriptorTable& descriptors, Format format) {
+  for (uint64_t device = 1; device <= count_random_devices(format); ++device) {
+    files::OpenFile open = files::OpenFile::of_device(device, 0);
+    open.is_preopened = true;
+    descriptors.put(descriptors.size(), open);
+  }
+}
+
+uint64_t device_at(ProcessContext& context, uint64_t descriptor) {
+  const auto open = context.state.descriptors.get(descriptor);
+  return open ? (*open)->device() : 0;
+}
+
+std::string_view path_of_device(uint64_t device) {
+  return device - 1 < std::size(kDevicePaths) ? kDevicePaths[device - 1] : "";
+}
+
+Outcome<> check_device_path(ByteView path) {
+  return path == "." ? Outcome<>() : refuse(files::kNoEntry);
+}
+
+void draw_random(ProcessContext& context, uint64_t address, uint64_t size) {
+  context.instance.charge(cost::of_random(size, context.format));
+  const Draw draw = context.outside.draw();
+  char* const out = context.writable(address, size);
+  crypto_stream_chacha20(reinterpret_cast<unsigned char*>(out), size,
+                         reinterpret_cast<const unsigned char*>(&draw.nonce), draw.key.data());
+}
+
+Outcome<> read_device(ProcessContext& context, Arguments arguments) {
+  return load_buffers(context, arguments, kMaxRandom).map([&](const IoBuffers& buffers) {
+    for (const auto& [address, size] : buffers.vectors) draw_random(context, address, size);
+    context.store(arguments[3], buffers.size);
+  });
 }
 
 }  // namespace tercet::guest

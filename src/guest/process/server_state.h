@@ -12,8 +12,6 @@
 namespace tercet::guest {
 
 struct ServerState {
-  static constexpr uint32_t kListenerDescriptor = 4;
-  static constexpr uint32_t kEventsDescriptor = 5;
   static constexpr uint32_t kGlancesOfIdleness = 64;  // A guest that looks this often spins.
   // Before it loses an event, unless it has said that it will take them.
   static constexpr uint32_t kGlancesOfNeglect = 4096;

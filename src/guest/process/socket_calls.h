@@ -5,6 +5,10 @@
 
 namespace tercet::guest {
 
+// A server's own two sockets follow the standard streams and all that is preopened.
+inline uint32_t listener_descriptor(Format format) { return 4 + count_random_devices(format); }
+inline uint32_t events_descriptor(Format format) { return listener_descriptor(format) + 1; }
+
 // What a call that has nothing to return yet could be woken by.
 struct Interest {
   std::optional<SocketTable::Socket> connection;  // An idle one.

@@ -12,8 +12,6 @@ using files::OpenFile;
 using files::Outcome;
 using files::refuse;
 
-// The standard streams claim to be terminals, so that C libraries flush each line.
-constexpr uint64_t kCharacterDevice = 2;
 constexpr uint64_t kStreamSocket = 6;
 constexpr uint64_t kAllFlags = 0x1f;
 
@@ -65,6 +63,8 @@ Outcome<> fd_fdstat_get(ProcessContext& context, Arguments arguments) {
   } else if (context.is_socket(descriptor)) {
     type = kStreamSocket;
     inherited = rights |= kOfSockets;
+  } else if (descriptor.is_preopened) {
+    inherited = kAllRights;
   }
   context.store(arguments[1], std::array<uint64_t, 3>{type | uint64_t{descriptor.flags} << 16,
                                                       rights, inherited});
@@ -74,7 +74,7 @@ Outcome<> fd_fdstat_get(ProcessContext& context, Arguments arguments) {
 // A runtime that runs its own threads, as Go's does, begins by making stdin non-blocking. An accept
 // that blocked would stop all of those threads, and servers seldom think of asking for more.
 void unblock_listener(ProcessContext& context) {
-  const auto listener = context.state.descriptors.get(ServerState::kListenerDescriptor);
+  const auto listener = context.state.descriptors.get(listener_descriptor(context.format));
   if (listener && context.is_socket(**listener)) (*listener)->flags |= OpenFile::kNonBlocking;
 }
 
@@ -101,22 +101,24 @@ Outcome<> fd_filestat_set_times(ProcessContext& context, Arguments arguments) {
   return set_times(context, *(*open)->node, arguments.subspan(1));
 }
 
-Outcome<> check_preopened(ProcessContext& context, Arguments arguments) {
+Outcome<std::string_view> preopened_path(ProcessContext& context, Arguments arguments) {
   const auto open = descriptor_of(context, arguments);
-  return open && (*open)->is_preopened ? Outcome<>() : refuse(files::kBadFile);
+  if (!open || !(*open)->is_preopened) return refuse(files::kBadFile);
+  const uint64_t device = (*open)->device();
+  return device ? path_of_device(device) : std::string_view(context.data_path);
 }
 
 Outcome<> fd_prestat_get(ProcessContext& context, Arguments arguments) {
-  TERCET_TRY(check_preopened(context, arguments));
-  context.store(arguments[1], uint64_t{context.data_path.size()} << 32);
-  return {};
+  return preopened_path(context, arguments).map([&](std::string_view path) {
+    context.store(arguments[1], uint64_t{path.size()} << 32);
+  });
 }
 
 Outcome<> fd_prestat_dir_name(ProcessContext& context, Arguments arguments) {
-  TERCET_TRY(check_preopened(context, arguments));
-  const std::string& path = context.data_path;
-  if (arguments[2] < path.size()) return refuse(files::kNameTooLong);
-  path.copy(context.writable(arguments[1], path.size()), path.size());
+  const auto path = preopened_path(context, arguments);
+  TERCET_TRY(path);
+  if (arguments[2] < path->size()) return refuse(files::kNameTooLong);
+  path->copy(context.writable(arguments[1], path->size()), path->size());
   return {};
 }
 

@@ -1,7 +1,6 @@
 // WASI preview 1, but for descriptors. Clocks are virtual, and randomness comes from the
 // guest's seed.
 #include <fmt/core.h>
-#include <sodium.h>
 
 #include "guest/process/file_calls.h"
 #include "guest/process/host_functions.h"
@@ -17,9 +16,6 @@ using files::kSuccess;
 using wasm::Value;
 
 enum ClockId : uint32_t { kRealtime, kMonotonic, kProcessTime, kThreadTime };
-
-// No single call may take long.
-constexpr size_t kMaxRandom = 1 << 20;
 
 using Strings = std::vector<std::string> ProcessContext::*;
 
@@ -60,11 +56,7 @@ Value clock_time_get(ProcessContext& context, Arguments arguments) {
 
 Value random_get(ProcessContext& context, Arguments arguments) {
   if (arguments[1] > kMaxRandom) return kInvalid;
-  context.instance.charge(cost::of_random(arguments[1], context.format));
-  const Draw draw = context.outside.draw();
-  char* const out = context.writable(arguments[0], arguments[1]);
-  crypto_stream_chacha20(reinterpret_cast<unsigned char*>(out), arguments[1],
-                         reinterpret_cast<const unsigned char*>(&draw.nonce), draw.key.data());
+  draw_random(context, arguments[0], arguments[1]);
   return kSuccess;
 }
 

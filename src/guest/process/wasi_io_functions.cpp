@@ -80,6 +80,7 @@ Outcome<> fd_read(ProcessContext& context, Arguments arguments) {
   const auto open = context.state.descriptors.get(arguments[0]);
   if (!open || !(*open)->readable) return refuse(files::kBadFile);
   if (context.is_socket(**open)) return read_socket(context, arguments);
+  if ((*open)->device()) return read_device(context, arguments);
   if (!(*open)->node) {
     context.store<uint32_t>(arguments[3], 0);
     return {};

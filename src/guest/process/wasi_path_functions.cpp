@@ -34,22 +34,41 @@ Outcome<NodeId> node_at(ProcessContext& context, Arguments arguments) {
   });
 }
 
-Outcome<> path_open(ProcessContext& context, Arguments arguments) {
-  constexpr uint64_t kCreate = 1, kDirectory = 2, kExclusive = 4, kTruncate = 8, kAllFlags = 0x1f;
-  const uint64_t how = arguments[4], rights = arguments[5], flags = arguments[7];
-  const auto path = path_at(context, arguments[0], arguments.subspan(2));
-  TERCET_TRY(path);
+Outcome<uint32_t> number_to_open(ProcessContext& context, uint64_t flags) {
+  constexpr uint64_t kAllFlags = 0x1f;
   if (flags > kAllFlags) return refuse(files::kInvalid);
   context.instance.charge(context.state.descriptors.size());
-  const auto number = context.state.descriptors.free_number(context.limits.descriptors());
-  TERCET_TRY(number);
+  return context.state.descriptors.free_number(context.limits.descriptors());
+}
 
+// With the arguments of path_open.
+Outcome<> open_device(ProcessContext& context, Arguments arguments, uint64_t device,
+                      FileSystem::OpenMode mode) {
+  TERCET_TRY(check_device_path(text_at(context, arguments.subspan(2))));
+  if (mode.directory) return refuse(files::kNotDirectory);
+  if (mode.write || mode.create) return refuse(files::kNotPermitted);
+  return number_to_open(context, arguments[7]).map([&](uint32_t number) {
+    context.state.descriptors.put(number, files::OpenFile::of_device(device, arguments[7]));
+    context.store(arguments[8], number);
+  });
+}
+
+Outcome<> path_open(ProcessContext& context, Arguments arguments) {
+  constexpr uint64_t kCreate = 1, kDirectory = 2, kExclusive = 4, kTruncate = 8;
+  const uint64_t how = arguments[4], rights = arguments[5], flags = arguments[7];
   const FileSystem::OpenMode mode{.follow_link = (arguments[1] & kFollowLink) != 0,
                                   .create = (how & kCreate) != 0,
                                   .exclusive = (how & kExclusive) != 0,
                                   .directory = (how & kDirectory) != 0,
                                   .truncate = (how & kTruncate) != 0,
                                   .write = (rights & kRightToWrite) != 0};
+  if (const uint64_t device = device_at(context, arguments[0])) {
+    return open_device(context, arguments, device, mode);
+  }
+  const auto path = path_at(context, arguments[0], arguments.subspan(2));
+  TERCET_TRY(path);
+  const auto number = number_to_open(context, flags);
+  TERCET_TRY(number);
   const auto node = context.files->open(*path, mode, context.calendar_time());
   TERCET_TRY(node);
   context.files->hold(*node);
@@ -62,6 +81,11 @@ Outcome<> path_open(ProcessContext& context, Arguments arguments) {
 }
 
 Outcome<> path_filestat_get(ProcessContext& context, Arguments arguments) {
+  if (device_at(context, arguments[0])) {
+    return check_device_path(text_at(context, arguments.subspan(2))).map([&] {
+      context.store(arguments[4], std::array<uint64_t, 8>{0, 0, kCharacterDevice, 1});
+    });
+  }
   return node_at(context, arguments).map([&](NodeId node) {
     store_attributes(context, node, arguments[4]);
   });

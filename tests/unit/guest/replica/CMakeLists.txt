@@ -14,8 +14,9 @@ add_dependencies(replica_test guests example_guests bookkeeper_wasm cashier_wasm
 target_compile_definitions(replica_test PRIVATE BUILD_FOLDER="${PROJECT_BINARY_DIR}"
                            KEPT_BACKUP="${PROJECT_SOURCE_DIR}/tests/golden/probe.backup"
                            FORMAT2_BACKUP="${PROJECT_SOURCE_DIR}/tests/golden/format2_keys.backup")
+tercet_guest(dicer dicer.c)
 tercet_guest(jobber jobber.c)
-add_dependencies(replica_test jobber_wasm)
+add_dependencies(replica_test dicer_wasm jobber_wasm)
 tercet_guest(unit_mirror ../../../cluster/guests/mirror.c)
 add_dependencies(replica_test unit_mirror_wasm)
 tercet_guest(unit_annalist ../../../cluster/guests/annalist.c)
