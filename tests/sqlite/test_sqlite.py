@@ -34,8 +34,8 @@ class Ledger(ClusterTest):
         self.numbers = itertools.count()
         self.paid = []
 
-    def sql(self, text, status=200, key=None):
-        reply = self.cluster.insist("bank", "POST", "/", text, key)
+    def sql(self, text, status=200, key=None, path="/"):
+        reply = self.cluster.insist("bank", "POST", path, text, key)
         self.assertEqual(reply.status, status, reply.body)
         return reply.body.decode()
 
@@ -78,6 +78,31 @@ class Ledger(ClusterTest):
             WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 2000)
             INSERT INTO memo SELECT randomblob(100) FROM n""")
         self.sql("BEGIN; UPDATE memo SET text = hex(text); UPDATE memo SET text = lower(text); COMMIT")
+
+    def test_each_program_draws_its_own_numbers_and_so_knows_its_own_journal(self):
+        self.start(hosts=3, gateways=1).run("deploy", "bank", MODULE, "--restart-on-crash")
+        self.sql(SCHEMA)
+        # Only a random number then tells a journal's records from those that an earlier transaction left in its file.
+        unsynced = "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = PERSIST; PRAGMA synchronous = OFF;"
+        drawn = set()
+        for turn in range(1, 5):
+            self.sql(unsynced + "UPDATE account SET balance = balance + 1")
+            drawn.add(self.sql("SELECT hex(randomblob(16))"))
+            self.sql("SELECT call(); SELECT crash()", status=502)
+            self.sql(unsynced + "BEGIN; UPDATE account SET balance = 0 WHERE id = 0; SELECT call(); SELECT crash()", status=502)
+            self.assertEqual(self.sql("SELECT sum(balance) FROM account"), f"{1_000_000 + 1000 * turn}\n")
+            self.sql("SELECT call(); SELECT crash()", status=502)
+        self.assertEqual(len(drawn), 4)
+
+    def test_a_connections_lock_keeps_others_out_and_ends_with_its_program(self):
+        self.start(hosts=3, gateways=1).run("deploy", "bank", MODULE, "--restart-on-crash")
+        self.sql("CREATE TABLE entry(amount)")
+        for end, status in (("COMMIT", 200), ("SELECT call(); SELECT crash()", 502)):
+            self.sql("BEGIN IMMEDIATE; INSERT INTO entry VALUES (-300)", path="/other")
+            self.assertEqual(self.sql("INSERT INTO entry VALUES (10)", status=400), "database is locked")
+            self.sql(end, status, path="/other")
+            self.sql("INSERT INTO entry VALUES (10)")
+        self.assertEqual(self.sql("SELECT amount FROM entry ORDER BY rowid").split(), ["-300", "10", "10"])
 
     def test_local_time_is_refused_if_tz_names_another_zone_than_utc(self):
         self.start(hosts=3, gateways=1).run("deploy", "bank", MODULE, "--restart-on-crash", "--env=TZ=Asia/Tokyo")

@@ -1,8 +1,13 @@
 #include "store.h"
 
 #include <sqlite3.h>
+#include <unistd.h>
 
 #include "common/setting.h"
+
+#if SQLITE_VERSION_NUMBER < 3047000
+#error "With its default locks for WASI, an older SQLite does not roll back after a crash."
+#endif
 
 // One program has the folder, so it never has to look for another's changes. The journal is for
 // `upgrade --force`, which may stop it in mid-commit. A write-ahead log would cost more: its
@@ -76,8 +81,9 @@ static bool run(Statement which, const uint64_t* parameters, uint64_t* row) {
 void store_open(uint32_t accounts, uint64_t balance, uint64_t payments_kept) {
   kept = payments_kept;
   sqlite3_temp_directory = sqlite3_mprintf("/data");  // A guest has no /tmp.
-  check(sqlite3_open_v2("/data/ledger.db", &database, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE,
-                        "unix-none") == SQLITE_OK);
+  // SQLite's lock is a folder, which outlives the program that held it.
+  rmdir("/data/ledger.db.lock");
+  check(sqlite3_open("/data/ledger.db", &database) == SQLITE_OK);
   check(sqlite3_exec(database, kSchema, NULL, NULL, NULL) == SQLITE_OK);
   for (int i = 0; i < kStatementCount; ++i) {
     check(sqlite3_prepare_v2(database, kStatements[i], -1, &prepared[i], NULL) == SQLITE_OK);
