@@ -188,17 +188,20 @@ class Calling(ClusterTest):
 
     @quiet
     def test_a_spinner_on_each_host_does_not_hold_up_payments(self):
+        # A scheduled reply also waits for the leak meter, which any stall of the machine charges.
+        url = self.deploy("prompt", "payments", "--release=at-once")
+
         def median_latency():
             latencies = []
             for _ in range(101):
                 began = time.monotonic()
-                self.assertEqual(self.transfer().status, 200)
+                self.assertEqual(self.transfer(url=url).status, 200)
                 latencies.append(time.monotonic() - began)
             return sorted(latencies)[50]
 
         alone = median_latency()
         # One copy each: more, on other hosts, would only take the test machine's few cores.
-        for host in self.cluster.seats("shop"):
+        for host in self.cluster.seats("prompt"):
             self.deploy(f"spinner-{host}", "spinner", "--timing=none", "--on", host)
         self.assertLess(median_latency(), 2 * alone)
         self.assertEqual({guest["state"] for guest in self.cluster.status()["guests"]}, {"serving"})
