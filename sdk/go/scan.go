@@ -36,11 +36,15 @@ func Scan(prefix, from string, visit func(tx *Tx, key string) bool) error {
 			}
 			tx.Keys(prefix, from, func(key string) bool {
 				_, tx.sawPast = tx.pastValue(key)
+				if tx.readsPast() {
+					tx.beginPart(&origin{})
+				}
 				wantsMore := visit(tx, key)
 				if !hasWritten && tx.writes > 0 {
 					hasWritten = true
 					past.forget()
 					if tx.sawPast {
+						tx.dropPart()
 						store.writes, goesOn, from = store.writes[:0], true, key
 						return false
 					}

@@ -59,6 +59,10 @@ type Tx struct {
 	hasEnded bool
 	past     *snapshot // What a scan reads until it writes.
 	sawPast  bool      // A read has met something that has been written since.
+	isOrphan bool      // Its goroutine stems from a transaction that failed.
+	sends    bool      // It has a stored call or a webhook.
+	parts    *origin
+	whole    origin
 }
 
 // Transact runs body on the guest's key-value store, which outlives any crash and any upgrade. See
@@ -66,7 +70,8 @@ type Tx struct {
 // panics, none does. So reply with success only afterwards.
 //
 // Transactions run one at a time, and body must not wait for anything. Other goroutines' calls and
-// replies wait for its end. Outside Tercet the store is in memory, and begins empty.
+// replies wait for its end. A goroutine that body starts can make calls only if the transaction
+// commits: see [ErrNotCommitted]. Outside Tercet the store is in memory, and begins empty.
 func Transact(body func(*Tx) error) error {
 	if isInTransaction() {
 		return ErrInTransaction
@@ -75,8 +80,10 @@ func Transact(body func(*Tx) error) error {
 	store.isOpen.Store(true)
 	markTransaction(reading)
 	store.writes = store.writes[:0]
-	tx := &Tx{}
+	tx, callersLabels := &Tx{isOrphan: isUncommitted()}, labels()
+	tx.beginPart(&tx.whole)
 	defer func() {
+		setLabels(callersLabels)
 		tx.hasEnded, store.visited.isKnown = true, false
 		markTransaction(noTransaction)
 		store.isOpen.Store(false)
@@ -87,12 +94,18 @@ func Transact(body func(*Tx) error) error {
 
 //go:noinline
 func runAndCommit(tx *Tx, body func(*Tx) error) error {
-	if err := body(tx); err != nil || len(store.writes) == 0 {
+	if err := body(tx); err != nil {
 		return err
 	}
-	if result := storeCommit(store.writes); result != 0 {
-		return storeErrors[result]
+	if len(store.writes) > 0 {
+		if tx.isOrphan && tx.sends {
+			return ErrNotCommitted
+		}
+		if result := storeCommit(store.writes); result != 0 {
+			return storeErrors[result]
+		}
 	}
+	tx.noteCommit()
 	return nil
 }
 
@@ -220,6 +233,7 @@ func (tx *Tx) write(kind uint64, key string, value []byte, markedSize uint32) {
 	if kind == 0 && len(snapshots) > 0 {
 		tx.keepForSnapshots(key, markedSize == deletion)
 	}
+	tx.sends = tx.sends || kind == callWrite || kind == webhookWrite
 	store.visited.isKnown = false
 	store.writes = binary.LittleEndian.AppendUint64(store.writes, uint64(markedSize)<<32|kind|uint64(min(len(key), 1<<24-1)))
 	store.writes = append(append(store.writes, key...), value...)

@@ -1,7 +1,7 @@
 // A walk through the store that lets other requests in. See docs/store.md.
 import { native } from "./native.js";
 import { Snapshot } from "./snapshot.js";
-import { crashIfPromise, refuseAsync, transact } from "./store.js";
+import { beginPart, crashIfPromise, keepAllButLastPart, refuseAsync, transact } from "./store.js";
 import { setTimeout } from "./timers.js";
 
 // A transaction of a scan ends at the first of these. Time alone would not do, since the clock stands in a pause of the cluster.
@@ -29,11 +29,15 @@ export async function scan(prefix, from, visit) {
     for (const key of transaction.keys(prefix, from)) {
       const visited = typeof key === "string" ? key : key.slice(); // The visitor may change its bytes.
       past.wasSeen = past.hasChanged(key);
+      if (past.hasChanges) beginPart();
       const wantsMore = crashIfPromise(visit(transaction, key)) !== false;
       if (!hasWritten && native.storeHasWritten(1, 1)) {
         [hasWritten, from] = [true, visited];
         past.close();
-        if (past.wasSeen) throw VISIT_AGAIN;
+        if (past.wasSeen) {
+          keepAllButLastPart();
+          throw VISIT_AGAIN;
+        }
       }
       if (!wantsMore) break;
       if (++keys >= SLICE_KEYS || native.storeHasWritten(SLICE_WRITES, SLICE_BYTES) || native.now() >= until) {

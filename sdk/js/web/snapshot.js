@@ -75,6 +75,10 @@ export class Snapshot {
     return this.#size > ROOM;
   }
 
+  get hasChanges() {
+    return this.#values.size > 0;
+  }
+
   close() {
     open.delete(this);
     this.#values.clear();

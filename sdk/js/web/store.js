@@ -3,9 +3,14 @@ import { reportError } from "./console.js";
 import { headersOf } from "./headers.js";
 import { callOf } from "./messages.js";
 import { copyOf, isBytes, native } from "./native.js";
+import { isUncommitted, notCommitted } from "./origin.js";
 import { keepForSnapshots } from "./snapshot.js";
 
 let open = null;
+// The open transaction is in a task that stems from one that failed.
+let isOrphan = false;
+// The origins of the tasks that it has begun.
+let origins = [];
 
 // A crash would drop the open transaction, and could not take back what had been done inside it.
 export function checkNoTransaction() {
@@ -73,6 +78,7 @@ class Transaction {
   // Tercet sends it once the transaction has committed, and its result comes as a timer of that name. `timeout` is in
   // milliseconds. See docs/partners.md.
   call(name, url, { method = "POST", headers, body = "", payload = "", timeout = 0, resultRoom = 0 } = {}) {
+    if (isOrphan) throw notCommitted();
     const call = callOf(url, { method, headers });
     native.storeCall(checked(this, name), call.method, call.url, native.withoutReservedHeaders(call.lines), checked(this, body),
       checked(this, payload), saturated(timeout), saturated(resultRoom));
@@ -80,6 +86,7 @@ class Transaction {
 
   // Tercet posts it once the transaction has committed. `retryFor` is in milliseconds. See docs/partners.md.
   sendWebhook(url, options = {}) {
+    if (isOrphan) throw notCommitted();
     const { headers, body = "", retryFor = 0 } = options;
     // One that is named but missing must not leave the webhook unsigned.
     const signingKey = "signingKey" in options ? checked(this, options.signingKey ?? "") : undefined;
@@ -111,20 +118,36 @@ class Transaction {
 
 native.storeSetUp(Transaction.prototype, Object.create(Iterator.prototype), checked);
 
-export let timerInHand = null;
+export let isInTimer = false;
 
 // The transaction also removes the timer, so unless it commits, the timer comes again.
 export function runDueTimer(handle) {
-  timerInHand = { hasCommitted: false };
+  isInTimer = true;
   try {
     transact((transaction) => {
       const timer = native.takeTimer();
       return timer && handle(transaction, timerOf(timer));
     });
-    timerInHand.hasCommitted = true;
   } finally {
-    timerInHand = null;
+    isInTimer = false;
   }
+}
+
+// Tasks that begin from here on stem from a part of the open transaction that can be dropped alone.
+export function beginPart() {
+  const origin = { hasCommitted: false };
+  origins.push(origin);
+  return native.swapOrigin(origin);
+}
+
+// The earlier parts have only read, so they are as good as committed.
+export function keepAllButLastPart() {
+  origins.pop();
+  noteCommit();
+}
+
+function noteCommit() {
+  for (let at = 0; at < origins.length; at++) origins[at].hasCommitted = !isOrphan;
 }
 
 // Runs `body`, and returns what it does. Then all of its writes stand. If this throws, none does.
@@ -132,14 +155,19 @@ export function transact(body) {
   checkNoTransaction();
   refuseAsync(body);
   open = new Transaction();
+  isOrphan = isUncommitted();
+  origins = [];
+  const callersOrigin = beginPart();
   try {
     native.storeBegin(open);
     keepForSnapshots(open);
     const result = crashIfPromise(body(open));
     native.storeCommit();
+    noteCommit();
     return result;
   } finally {
     open = null;
+    native.swapOrigin(callersOrigin);
     native.storeEnd();
   }
 }

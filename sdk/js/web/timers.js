@@ -50,7 +50,8 @@ function dequeue(timer) {
 function add(callback, delay, parameters, repeats, isAwaited = true) {
   if (typeof callback !== "function") throw new TypeError("A timer needs a function");
   delay = delay >= 1 && delay <= 0x7fffffff ? delay | 0 : 1;
-  const timer = { id: ++lastId, due: 0, at: 0, previous: undefined, next: undefined, callback, parameters, delay, repeats, isAwaited };
+  const timer = { id: ++lastId, due: 0, at: 0, previous: undefined, next: undefined, callback, parameters, delay, repeats, isAwaited,
+    origin: native.origin() };
   if (isAwaited) countPending(1);
   byId.set(timer.id, timer);
   enqueue(timer);
@@ -92,10 +93,13 @@ export function onTimer() {
     } else {
       clearTimeout(timer.id);
     }
+    native.swapOrigin(timer.origin);
     try {
       timer.callback.apply(undefined, timer.parameters);
     } catch (error) {
       reportError(error);
+    } finally {
+      native.swapOrigin(undefined);
     }
   }
   if (heap.length) native.wakeAt(heap[0].due);

@@ -44,6 +44,25 @@ pub fn spawn_detached(task: impl Future<Output = ()> + 'static) {
     DETACHED.with(|detached| detached.borrow_mut().push(Box::pin(task)));
 }
 
+/// A point in the order of spawned tasks. None of them runs before the present one waits.
+#[derive(Clone, Copy)]
+pub struct Spawned(usize);
+
+impl Spawned {
+    pub fn so_far() -> Self {
+        Spawned(DETACHED.with(|detached| detached.borrow().len()))
+    }
+
+    /// For tasks whose transaction's writes were dropped. One could charge a card under a key that
+    /// was never stored, and would do so again at each retry.
+    pub fn drop_later_tasks(self) {
+        // What a task holds may spawn another as it is dropped.
+        while Spawned::so_far().0 > self.0 {
+            drop(DETACHED.with(|detached| detached.borrow_mut().pop()));
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Executor<'a> {
     last_id: u64,

@@ -91,6 +91,7 @@ pub fn sleep(span: Duration) -> impl Future<Output = ()> {
 /// Runs `task` in the background while [`serve`] does.
 ///
 /// An upgrade waits for it to end, or is refused. For a task that never ends, use [`spawn_job`].
+/// One that is spawned in a transaction is dropped, unrun, unless that commits.
 pub fn spawn(task: impl Future<Output = ()> + 'static) {
     let work = executor::Work::begin();
     executor::spawn_detached(async move {

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use crate::executor::Spawned;
 use crate::snapshot::Snapshot;
 use crate::{sleep, transact, StoreError, Transaction};
 
@@ -43,10 +44,12 @@ pub async fn scan(
                 at_once = ENTRIES_AT_ONCE;
                 for (key, value) in &entries {
                     transaction.saw_past.set(transaction.past_value(key).is_some());
+                    let spawned = Spawned::so_far();
                     let wants_more = visit(transaction, key, value);
                     let is_first_write = transaction.write_count > 0 && past.take().is_some();
                     if is_first_write && transaction.saw_past.get() {
                         transaction.writes.clear();
+                        spawned.drop_later_tasks();
                         from = key.clone();
                         return Ok(true);
                     }

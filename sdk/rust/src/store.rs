@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::fmt;
 use std::rc::Rc;
 
+use crate::executor::Spawned;
 use crate::snapshot::{Listed, Snapshot};
 
 thread_local! {
@@ -16,10 +17,22 @@ thread_local! {
 /// If this returns `Ok`, all of the body's writes stand. If it returns `Err` or panics, none does.
 /// The body cannot await, so transactions run one at a time. It panics if it begins another, or
 /// calls [`fetch`](crate::fetch): a crash would drop its writes, and could not take those back.
+/// A task that it [`spawn`](crate::spawn)s runs only if it commits.
 pub fn transact<T, E: From<StoreError>>(
     body: impl FnOnce(&mut Transaction) -> Result<T, E>,
 ) -> Result<T, E> {
     assert_no_transaction();
+    let spawned = Spawned::so_far();
+    let result = run_and_commit(body);
+    if result.is_err() {
+        spawned.drop_later_tasks();
+    }
+    result
+}
+
+fn run_and_commit<T, E: From<StoreError>>(
+    body: impl FnOnce(&mut Transaction) -> Result<T, E>,
+) -> Result<T, E> {
     let mut transaction =
         Transaction { writes: Vec::new(), write_count: 0, past: None, saw_past: Cell::new(false) };
     IS_OPEN.with(|is_open| is_open.set(true));
