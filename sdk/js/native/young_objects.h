@@ -25,6 +25,7 @@ static void move_objects(struct list_head* from, struct list_head* to) {
 }
 
 void collect_young_objects_if_due(JSRuntime* runtime) {
+  follow_falling_size(runtime);
   const size_t size = size_in_use(runtime);
   if (size < size_after_collection) size_after_collection = size;
   if (size - size_after_collection < kYoungBytes) return;
@@ -33,7 +34,7 @@ void collect_young_objects_if_due(JSRuntime* runtime) {
   size_after_collection = size_in_use(runtime);
 }
 
-// QuickJS calls it whenever its memory has grown by half.
+// whole_collections.h says when QuickJS calls it.
 void JS_RunGC(JSRuntime* runtime) {
   forget_shape_steps(runtime);
   move_objects(&old_objects, &runtime->gc_obj_list);
