@@ -5,6 +5,7 @@ import pathlib
 import shutil
 import subprocess
 
+import faults
 from harness import ClusterTest, request, wait_until
 
 TRANSFER = {"from": 0, "to": 1, "amount": 7}
@@ -33,7 +34,8 @@ class FormerSeats(ClusterTest):
         commands = {node: self.command_of(node) for node in cluster.ids("")}
 
         # These two miss the word to delete, so together they hold a whole, stale ledger.
-        cluster.kill("h1", "h2")
+        with faults.paused(cluster, "c1"):  # Or h2 might live to hear that h1 is replaced.
+            cluster.kill("h1", "h2")
         wait_until("they are replaced", lambda: not {"h1", "h2"} & set(cluster.seats("shop")))
         cluster.run("drain", "h3")
         wait_until("h3 has forgotten the guest", lambda: not list(cluster.data_dir("h3").glob("snapshot-*")))

@@ -32,6 +32,7 @@ class Witnesses(GoingBack):
             self.cluster.kill("h1", "h2")
         wait_until("they are replaced", lambda: not {"h1", "h2"} & set(self.cluster.seats("shop")))
         self.cluster.run("drain", "h3")
+        wait_until("h3 has forgotten the guest", lambda: not list(self.cluster.data_dir("h3").glob("snapshot-*")))
         self.pay()
 
     def stop_unheard(self):
