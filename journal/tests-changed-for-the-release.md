@@ -7,7 +7,7 @@ A model that wrote none of the product's code read each changed test, and asked 
 
 | test | change | verdict |
 | --- | --- | --- |
-| `RollsWithCalls.an_older_controller_never_follows_a_newer...` | `MixedControllers.*` replace it, in simulated time. The margin under test is 200 ms, which a busy machine can use up. | Stricter in its 50 kills, where it had 6. **Weaker** in that the older controller is this code with a lower format, and not a real 0.3.0. The election's timings are the same in both. |
+| `RollsWithCalls.an_older_controller_never_follows_a_newer...` | `MixedControllers.*` replace it, in simulated time. The margin under test is 200 ms, which a busy machine can use up. | Stricter in its 50 kills, where it had 6. **Weaker** in that the older controller is this code with a lower format, and not a real 0.3.0. The election's timings are the same in both. The test [has since come back](bugs/an-older-controller-won-the-election.md). |
 | `BrokenFetches.an_archiver_fetches_rotten_pages_again...` | It waits for files, and no longer watches sockets. | Stricter in that it sees pages repaired. **Weaker** in that a run passes with no broken fetch if the hosts' restart comes over 0.4 s late. |
 | `promises`: `not-sent-again`, `no-invented-failure` | They excuse a late copy of a call, or an unknown outcome, beside a gateway that the machine starved. | **Weaker by decision**, and narrowly. The kernel must have kept that gateway waiting for 0.35 s, and the guest must then have left it. Two new forgeries test both conditions. |
 | `promises`: the episodes that count seats | They pause the controllers before they read the seats. | As strict. `no_control_plane` now kills controllers that are already paused. |

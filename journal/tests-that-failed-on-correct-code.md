@@ -61,7 +61,7 @@ To find more, we ran the tests on real processes with a preloaded library that s
 
 | test | what we found | what changed | second reader |
 | --- | --- | --- | --- |
-| `an_older_controller_never_follows_a_newer_while_another_is_up` | The test was wrong. A newer controller stands for election 200 ms sooner than an older one. But each dates the leader's last pulse from when it first sees it, so one that has just started is up to 250 ms late. In simulated time the older won 13 of 150 elections if the leader died within 50 ms of that start, and 0 of 475 after that. So only a fast machine shows it: it passed 60 of 60 runs on a busy one. The newer controller takes the lead back at once. | `election_test.cpp` replaces it. It kills the leader 50 times, at every phase of the pulse, and fails with the rule inverted. A second case has the older one win, and lose the lead within 200 ms. | Accepted. Its older controller is this code with a lower format, but the election is as in 0.3.0. |
+| `an_older_controller_never_follows_a_newer_while_another_is_up` | The test was wrong. A newer controller stands for election 200 ms sooner than an older one. But each dates the leader's last pulse from when it first sees it, so one that has just started is up to 250 ms late. In simulated time the older won 13 of 150 elections if the leader died within 50 ms of that start, and 0 of 475 after that. So only a fast machine shows it: it passed 60 of 60 runs on a busy one. The newer controller takes the lead back at once. | `election_test.cpp` replaces it. It kills the leader 50 times, at every phase of the pulse, and fails with the rule inverted. A second case has the older one win, and lose the lead within 200 ms. | Accepted. Its older controller is this code with a lower format, but the election is as in 0.3.0. **Reversed since:** it was [a bug of the election](bugs/an-older-controller-won-the-election.md), and the test is back. |
 | `an_archiver_fetches_rotten_pages_again_if_their_host_restarts` | It counted the archiver's short links by reading `/proc/net/tcp`, which had 133,000 rows and took 0.5 s to read. An earlier fix had raised the links' delay from 100 to 400 ms. No snapshot then came in time, so the test broke a fetch of the snapshot and never one of pages. It failed 3 of 9 runs, once with `ss`, which is eight times faster. | The delay is 100 ms again. The test waits for the snapshot's file, restarts the hosts, and waits until the flipped bits are put back. It passed 8 of 8, and failed 3 of 3 with the repeated fetch taken out. | Accepted. A restart that comes late now passes with no broken fetch. |
 | `a_fork_that_rests_amid_a_job_is_released_only_when_that_has_ended` | The test was right: a payee was paid twice. The gateway takes the fastest seat's word for whether the guest has a timer pending. Between that seat's call and the call's vote, the fork had neither a timer nor a held call, so `calls --release` ended its review. | A fork may be amid a job until a quorum has run the whole log. A new case delays two seats by 150 ms. It failed 6 of 6 before the fix, and passed 12 of 12 after it. | None needed. |
 | `16666_requests_may_be_unanswered…` and `8192_repeats_may_wait…` | Both sent a burst, and assumed that all of it was admitted. A gateway whose guest has just slipped rightly sheds some. The second also assumed that the burst took under 200 ms, after which the gateway keeps 16 more repeats itself. With stalls, about a third of the runs of each failed. | Requests that are shed are sent again, and the clients' timeout is 60 s. The repeats begin after those 200 ms. Both now count every status exactly. With the same stalls each passed 24 of 24. | Accepted: stricter in its counts. |
