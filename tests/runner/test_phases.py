@@ -89,6 +89,10 @@ set_tests_properties(meet{number} PROPERTIES TIMEOUT 60)
         _, lines = self.run_tests(THEFT.replace("mv new stat", "mv new stat; false"))
         self.assertIn("FAILED: theft, while 50% of the CPU was stolen", lines)
 
+    def test_each_run_of_a_repeated_test_counts(self):
+        status, lines = self.run_tests('add_test(once mkdir made)', flags=["--runs=3"])
+        self.assertEqual((status, lines[-1]), (1, "1 passed, 2 failed, 0 skipped"))
+
     def test_a_failure_stops_no_later_phase_and_is_listed_with_its_command(self):
         status, lines = self.run_tests(SOUND + BROKEN)
         self.assertEqual((status, lines[-1]), (1, "4 passed, 3 failed, 2 skipped"))
