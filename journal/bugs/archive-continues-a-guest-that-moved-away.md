@@ -10,6 +10,8 @@ Found by: a model's outside test of 0.3.0. Another model found the second on the
 
 **Fix.** Once a generation has left a final backup, its archive gives only a fork. The verdict no longer depends on anything that can change meanwhile. The third script was already ended by the register: only one cluster's register knows the file, and any other gives a fork.
 
+A second model found that the first fix left out a guest that doubts keys, whose file is not final. The register now notes every stop that was made under the hold of `stop --backup`.
+
 **Test.** `test_the_archive_gives_a_fork_though_only_another_cluster_saw_the_file_used`. The story `rival-commands` still races the two restores. If the archive wins, it reviews the fork, and then holds it to a continuation's checks.
 
 **Cost.** A tenant who has lost the file of a `stop --backup` must review the restore from the archive.

@@ -131,10 +131,10 @@ class TwoDisksAreLostMeanwhile(ClusterTest):
         self.lose_two_disks()
 
         def needs_no_force():
-            """If the third seat has caught up before the disks were lost, it and the gateway have all."""
+            """With archivers, the new gateway at times has enough of the log to fill the seats unasked."""
             guest = cluster.guest("shop")
             with contextlib.suppress(TimeoutError):
-                return guest["state"] == "serving" and request("POST", guest["url"], timeout=5).status == 200
+                return archivers and guest["state"] == "serving" and request("POST", guest["url"], timeout=5).status == 200
             return False
         wait_until("it is forced",
                    lambda: cluster.run("recover", "shop", "--force", check=False).returncode == 0 or needs_no_force())

@@ -40,6 +40,15 @@ class UsedFiles(SiteTest):
         self.assertProblem(self.charge(1, key), 423)
         self.assertEqual(self.bank.arrivals, [1])
 
+    def test_so_it_does_after_a_stop_whose_file_cannot_be_continued(self):
+        self.stop_shop(archivers=1)
+        cluster = self.cluster
+        cluster.run("restore", "shop", self.file)
+        cluster.run("calls", "shop", "--release")
+        self.assertIn("--continue` refuses", cluster.run("stop", "shop", "--yes", "--backup", self.file).stderr)
+        cluster.run("restore", "shop", "--from-archive")
+        self.assertEqual(cluster.guest("shop")["hold"], "review")
+
     def test_a_lost_etcd_without_archivers_continues_no_file(self):
         self.stop_shop(archivers=0)
         self.continue_a_copy()

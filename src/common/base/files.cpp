@@ -1,6 +1,8 @@
 #include "common/base/files.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -18,21 +20,30 @@ struct Close {
 };
 using OpenFile = std::unique_ptr<std::FILE, Close>;
 
+// Such a link stands for an open descriptor, which would stay with the file that is replaced.
+bool is_in_proc(const fs::path& link) {
+  struct statfs folder {};
+  return ::statfs((link.parent_path() / ".").c_str(), &folder) == 0 &&
+         folder.f_type == PROC_SUPER_MAGIC;
+}
+
 // The name to which a new file must be renamed, for `path` to lead to it. That name is never a
 // link, since renaming would replace the link and leave its target as it was.
 Result<fs::path> target_of(const fs::path& path) {
+  const auto refuse = [&](const char* what) {
+    return fail("cannot write {}: it is {}. Give the name of a plain file", path.string(), what);
+  };
   std::error_code error;
-  fs::path target = path;
   const fs::file_type type = fs::status(path, error).type();
-  if (type == fs::file_type::regular) {
-    target = fs::canonical(path, error);
-  } else if (type == fs::file_type::not_found) {
+  if (type == fs::file_type::not_found) {
     error.clear();
-    for (std::error_code absent; !error && fs::is_symlink(target, absent);)
-      target = target.parent_path() / fs::read_symlink(target, error);
-  } else if (!error) {
-    return fail("cannot write {}: it is {}. Give the name of a plain file", path.string(),
-                type == fs::file_type::directory ? "a folder" : "a pipe, a socket or a device");
+  } else if (!error && type != fs::file_type::regular) {
+    return refuse(type == fs::file_type::directory ? "a folder" : "a pipe, a socket or a device");
+  }
+  fs::path target = path;
+  for (std::error_code absent; !error && fs::is_symlink(target, absent);) {
+    if (is_in_proc(target)) return refuse("an open stream");
+    target = target.parent_path() / fs::read_symlink(target, error);
   }
   if (error) return fail("cannot write {}: {}", path.string(), error.message());
   return target;

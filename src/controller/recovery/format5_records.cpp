@@ -195,7 +195,7 @@ void Format5Records::write_succession(GuestId id, const SuccessionRecord& record
   if (is_reading_ || !is_in_use()) return;
   const std::string stop = stop_key(record.tenant, record.guest);
   if (record.is_live() && parts_.mirror.get(stop).value) parts_.chain.amend({{stop, std::nullopt}});
-  if (!record.final_backup) return;
+  if (!record.final_backup || record.final_backup->state.empty()) return;
   const auto& [state, generation, successor, has_moved] = *record.final_backup;
   const GuestId succession = successor.empty() || has_moved ? id : GuestId{};
   const Bytes printed = print_record(

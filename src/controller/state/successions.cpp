@@ -218,13 +218,17 @@ void Successions::end(const Guest& guest, const Ending& ending) {
   if (ending.is_archived_to_its_end) record.last_whole = spec.id;
   // Two guests may end in the same state, if one went on from the other's file and did nothing.
   Record earlier{.tenant = spec.tenant, .stage = Stage::kEnded, .end_number = last_number_ + 1};
-  if (!ending.final_state.empty() && !find_by_final_state(ending.final_state)) {
+  const bool is_final = !ending.final_state.empty() && !find_by_final_state(ending.final_state);
+  // Any other file of a `stop --backup` cannot be continued, but may go on elsewhere as a fork.
+  if (is_final || !guest.record.holder.empty()) {
     earlier.final_backup = record.final_backup;
-    record.final_backup = {ending.final_state, record.generation};
+    record.final_backup = {is_final ? ending.final_state : "", record.generation};
   }
   finish(succession_of(spec), std::move(record));
   // An earlier generation's file must still be refused. No succession has a later guest's id.
-  if (earlier.final_backup && spec.id != succession_of(spec)) write(spec.id, earlier);
+  if (earlier.final_backup && !earlier.final_backup->state.empty() &&
+      spec.id != succession_of(spec))
+    write(spec.id, earlier);
 }
 
 void Successions::give_up(GuestId succession) {

@@ -1,7 +1,9 @@
 #include "common/base/files.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "support/temporary_folder.h"
 
@@ -46,6 +48,15 @@ TEST_F(PrivateFiles, ReplaceNothingButPlainFiles) {
     EXPECT_EQ(fs::symlink_status(at(name)).type(), type) << name;
   }
   EXPECT_EQ(count_names(), 5);
+}
+
+// As /dev/stdout is, if the shell has sent that to a file.
+TEST_F(PrivateFiles, AreNotNamedByAnOpenDescriptor) {
+  ASSERT_TRUE(write_private_file(at("output"), "old"));
+  const int descriptor = open(at("output").c_str(), O_WRONLY | O_CLOEXEC);
+  fs::create_symlink(fmt::format("/proc/self/fd/{}", descriptor), at("stream"));
+  EXPECT_FALSE(check_can_write(at("stream")));
+  close(descriptor);
 }
 
 TEST_F(PrivateFiles, AreNotChangedByTheCheck) {
