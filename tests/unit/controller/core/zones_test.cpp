@@ -145,6 +145,25 @@ TEST_F(Zones, AGuestThatHasFoundManyHostsSlowGetsItsThirdZoneBack) {
   EXPECT_TRUE(holds_within(10, [&] { return leader().status()->guests_sharing_a_zone == 0; }));
 }
 
+TEST_F(Zones, GuestsGetTheirThirdZoneBackOneASecondInAStormThatDoesNotEnd) {
+  const auto sharing = [&] { return leader().status()->guests_sharing_a_zone; };
+  start_fleet(15, 15, 3, 12);
+  start_gateway("g3");
+  start_gateway("g4");
+  deploy_guests(6);
+  const std::vector<std::string> lost = lose(zone_of, "z1");
+  ASSERT_TRUE(holds_within(10, [&] { return sharing() == 6; }));
+  for (auto& [id, gateway] : gateways) gateway.waiting = 3;
+  wait(2s);
+  for (const std::string& id : lost) start_host(id);
+  wait(25s);
+  EXPECT_EQ(sharing(), 6u);
+  ASSERT_TRUE(holds_within(50, [&] { return sharing() < 6; }));
+  wait(1s);
+  EXPECT_GE(sharing(), 3u);
+  EXPECT_TRUE(holds_within(50, [&] { return sharing() == 0; }));
+}
+
 TEST_F(Zones, AThirdZoneIsTakenOnAHostThatWasNotSlowOfLate) {
   start_fleet(9, 9, 3, 12);
   ASSERT_TRUE(deploy("shop", {{"h1"}, {"h2"}, {"h3"}}));
