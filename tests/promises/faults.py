@@ -306,7 +306,8 @@ class Faults:
         self.note(how.name, *nodes)
         self._doomed.update(nodes)
         pids = self.cluster.signal(nodes, how)
-        wait_for(lambda: all(map(_has_exited, pids)), 30, every=0.0005)
+        # After SIGTERM a gateway may stay for 65 s (operations.md).
+        wait_for(lambda: all(map(_has_exited, pids)), RECOVERY_SECONDS, every=0.0005)
 
     def _mend(self):
         if dead := {node for node in self.cluster.nodes if not self.cluster.pid(node)}:
