@@ -92,17 +92,23 @@ def ladder(faults):
             await client.insist(*aimed.make(client, 1))
 
     def holds_rung_5(name):
-        """A rung outlives a gateway once its slip has ended, and the log has that. One reply shows each."""
-        # The stall is longer than the longest deadline and the wait of rung 4.
-        if not _climb(faults, name, rung=5, stall=0.2):
-            return False
-        for _ in range(2):
+        """A rung outlives a gateway once its slip has ended, and the log has that. One reply shows each.
+
+        The guest climbs again only if it has reached the rung, and left it during those replies.
+        """
+        for _ in range(3):
+            # The stall is longer than the longest deadline and the wait of rung 4.
+            if not _climb(faults, name, rung=5, stall=0.2):
+                return False
             faults.await_answers([name], "reply", monotonic())
-        return _view(faults, name)["rung"] >= 5
+            faults.await_answers([name], "reply", monotonic())
+            if _view(faults, name)["rung"] >= 5:
+                return True
+        return False
 
     def drive(name):
         with faults.claim("climbs", [name]) as window:
-            window["climbed"] = any(holds_rung_5(name) for _ in range(3))
+            window["climbed"] = holds_rung_5(name)
             seen, before = monotonic(), _view(faults, name)
             after = _lose_gateway(faults, before)
             may_have_paid = monotonic() - seen + STATUS_AGE > before["debt_s"]
