@@ -47,6 +47,22 @@ TEST_F(OneHostsBits, LengthenTheDeadlineUntilSuchStallsShowNoMore) {
   EXPECT_GT(report().leak.value.debt, before.leak.value.debt - 10s);
 }
 
+// The load of tests/cluster keeps its rate on the top rung, so it would not notice.
+TEST_F(OneHostsBits, OfOneLongStallLeaveNoBusyGuestOnTheTopRung) {
+  const auto highest_rung_in = [&](Duration time) {
+    Rung highest = 0;
+    for (; time > 0s; time -= 10ms, world.scheduler.run_for(10ms)) {
+      send();
+      highest = std::max(highest, report().rung);
+    }
+    return highest;
+  };
+  call();
+  for (const size_t host : {0, 1}) machines[host].process->loop.pause_for(1900ms);
+  ASSERT_EQ(highest_rung_in(8s), top_rung(spec.timing));
+  EXPECT_EQ(highest_rung_in(30s), 0u);
+}
+
 // An open bug, so the promise is expected to fail. This test fails once the bug is gone.
 TEST_F(OneHostsBits, OpenBugOutliveAGatewayThatIsLostAmidASlip) {
   call();
