@@ -8,4 +8,4 @@ Found by: a model that read the code of release 0.3.0. It has not been shown on 
 
 **Fix.** In part. A continuation must belong to the same succession as that guest. If the caller's gateway has changed as well, nothing says where the call went, and a continuation does not know when its first guest was born. Marking all earlier times as forgotten in the export would do, but would give 410 to fresh UUIDv7s from slow clocks after a young guest's restore.
 
-**Test.** `SiblingCallsTest.ARepeatGoesToItsCalleesContinuationAndNotToANamesakes`.
+**Test.** `SiblingCallsTest.ARepeatGoesToItsCalleesContinuationAndNotToANamesakes`. `RepeatsOfSiblings.OpenBugAreTakenByTheContinuationOfANewerNamesake` shows what is left.

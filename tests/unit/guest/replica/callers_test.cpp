@@ -1,5 +1,6 @@
 // Idempotency keys in format 4: whose they are, when they are freed, and how long they last.
 #include <absl/strings/ascii.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <random>
@@ -237,6 +238,15 @@ TEST_F(RepeatsOfSiblings, GoByTheShortestLifetimeSinceTheirCall) {
   ASSERT_EQ(driver.upgrade(spec, /*force=*/true), "");
   EXPECT_EQ(repeat("key", made).status, 410);
   EXPECT_EQ(repeat("a later one", calendar() - 10s).status, 200);
+}
+
+// See journal/bugs/restored-namesake-took-a-repeat.md.
+TEST_F(RepeatsOfSiblings, OpenBugAreTakenByTheContinuationOfANewerNamesake) {
+  const WallTime made = spec.born - 1s;
+  ASSERT_EQ(repeat("key", made).status, 410);
+  driver = driver.successor();
+  const uint16_t status = repeat("key", made).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 410), "200");
 }
 
 TEST_F(KeysOfCallers, AnUpgradeChangesWhichHeadersAreCompared) {
