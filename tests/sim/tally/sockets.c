@@ -4,12 +4,21 @@
 
 #include "transport.h"
 
-enum { kListener = 4, kEvents = 5, kMaxIdle = 3, kFirstRead = 512 };
+enum { kMaxIdle = 3, kFirstRead = 512 };
 
 const size_t kOwnVariablesSize = sizeof "LISTEN_FD=4" + sizeof "EVENTS_FD=5";
 
 static __wasi_fd_t idle[kMaxIdle];
 static int idle_count;
+static __wasi_fd_t listener, events;
+
+// The host's two variables come first, and each has one digit.
+__attribute__((constructor)) static void find_sockets(void) {
+  uint8_t *variables[3], text[64];
+  if (__wasi_environ_get(variables, text) != 0) abort();
+  listener = variables[0][strlen("LISTEN_FD=")] - '0';
+  events = variables[1][strlen("EVENTS_FD=")] - '0';
+}
 
 static size_t read_some(__wasi_fd_t connection, char* into, size_t room) {
   size_t size;
@@ -59,7 +68,7 @@ bool next_event(tercet_event* event, int64_t timeout) {
     const int64_t longest = 3000000;
     return next_of_tercets_events(event, timeout < 0 || timeout > longest ? longest : timeout);
   }
-  __wasi_subscription_t wanted[kMaxIdle + 3] = {readable(kEvents), readable(kListener)};
+  __wasi_subscription_t wanted[kMaxIdle + 3] = {readable(events), readable(listener)};
   size_t count = 2;
   for (int i = 0; i < idle_count; ++i) wanted[count++] = readable(idle[i]);
   if (timeout >= 0) wanted[count++].u.u.clock = (__wasi_subscription_clock_t){1, timeout, 0, 0};
@@ -68,8 +77,8 @@ bool next_event(tercet_event* event, int64_t timeout) {
 
   __wasi_fd_t connection = ready[0].userdata;
   if (ready[0].type == __WASI_EVENTTYPE_CLOCK) return false;
-  if (connection == kEvents) return next_of_tercets_events(event, 0);
-  if (connection == kListener && __wasi_sock_accept(kListener, 0, &connection) != 0) abort();
+  if (connection == events) return next_of_tercets_events(event, 0);
+  if (connection == listener && __wasi_sock_accept(listener, 0, &connection) != 0) abort();
   for (int i = 0; i < idle_count; ++i) {
     if (idle[i] != connection) continue;
     // It sees to its timers first, and may answer other requests before it reads this one.
