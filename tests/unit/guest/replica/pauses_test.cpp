@@ -1,4 +1,6 @@
 // A pause of the cluster uses up no timer of a calling guest, and its backlog fails nothing.
+#include <gtest/gtest-spi.h>
+
 #include "common/exchange/long_work.h"
 #include "guest/work/open_calls.h"
 #include "guest/work/open_requests.h"
@@ -260,6 +262,20 @@ TEST(RequestBrake, WaitsAgainAfterAPauseForCallsThatNobodyAwaitsOnlyIfNearlyFull
     const VirtualTime sent = driver.now();
     EXPECT_EQ(driver.ask({"/count"}).at - sent > 1ms, calls == 900);
   }
+}
+
+// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
+TEST(RequestBrake, OpenBugDoesNotLetAHungPartnerStopAGuestWhoseOutputsAreOftenLate) {
+  Driver driver("puppet", spec_for_pauses());
+  driver.ask({"/call/900", "http://a/"});
+  const InputId request = driver.send({"/count"});
+  for (int hiccup = 0; hiccup < 10; ++hiccup) {
+    driver.run_for(2s);
+    run_held(driver, 100ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(driver.reply_to(request)), "reply_to");
+  driver.run_for(RequestBrake::kPatience + 1ms);
+  EXPECT_TRUE(driver.reply_to(request));
 }
 
 TEST(RequestBrake, GivesNoOpenRequestUpWhileAResultMayAnswerIt) {
