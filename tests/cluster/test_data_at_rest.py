@@ -10,7 +10,8 @@ from harness import ClusterTest, wait_until
 from marks import quiet
 from sites import SiteTest
 
-CARD, FIRST, SECOND = b"card-4242424242424242", b"first-bank-key", b"second-bank-key"
+# No part of the card repeats, or is a word. So even a compressed state has it in one piece.
+CARD, FIRST, SECOND = b"Qz7-4929x1873Jv5026k", b"first-bank-key", b"second-bank-key"
 PAYMENT = json.dumps({"from": 1, "to": 2, "amount": 1, "memo": CARD.decode()})
 
 
