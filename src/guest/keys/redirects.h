@@ -14,8 +14,9 @@ namespace tercet::replica {
 
 enum class Sequel : uint8_t {
   kNone,
-  kRead,    // A GET or a HEAD, which needs no key.
-  kResent,  // Another method, at the new place. It needs a key of its own.
+  kRead,       // A GET or a HEAD, which needs no key.
+  kResent,     // Another method, at the place that has moved. It needs a key of its own.
+  kElsewhere,  // The place has moved, but not to this request's. A later redirect may lead there.
 };
 
 // Whether `target`, which is below the guest's URL, can be where `location` leads. The URL that the
@@ -40,16 +41,15 @@ inline Sequel sequel_to(const Response& reply, const Request& request) {
   const bool has_moved = reply.status == 301 || reply.status == 307 || reply.status == 308;
   if (!has_moved && reply.status != 302 && reply.status != 303) return Sequel::kNone;
   if (request.method == "GET" || request.method == "HEAD") return Sequel::kRead;
-  // A form that has paid may redirect to itself, and be sent again with another boundary. But
-  // `curl -X POST` keeps only its method.
-  if (!has_moved && !request.body.empty()) return Sequel::kNone;
+  // The first request may have paid, and have redirected to its own URL.
+  if (!has_moved) return Sequel::kNone;
   for (ByteView rest = reply.headers; !rest.empty();) {
     const bool is_location =
         header_lines::is_named(header_lines::take_until(rest, ':'), "location");
     const ByteView value = header_lines::take_until(rest, '\n');
     if (is_location && may_lead_to(value, request.target)) return Sequel::kResent;
   }
-  return Sequel::kNone;
+  return Sequel::kElsewhere;
 }
 
 }  // namespace tercet::replica

@@ -46,10 +46,24 @@ TEST_F(KeysAfterRedirects, CarryARequestOutOnceAtItsNewPlace) {
   }
 }
 
-TEST_F(KeysAfterRedirects, ServeAClientThatKeepsItsMethodAndDropsItsBody) {
-  redirect(303, "key");
-  EXPECT_EQ(driver.ask({"/count", "", "key"}).status, 200);
-  EXPECT_TRUE(driver.ask({"/count", "", "key"}).replayed);
+TEST_F(KeysAfterRedirects, LetNoPaymentThatRedirectsToItselfBeMadeAgainWithNoBody) {
+  for (const int status : {302, 303}) {
+    const std::string target = fmt::format("/headers/{}", status);
+    ASSERT_EQ(redirect(status, target, target).status, status);
+    EXPECT_EQ(driver.ask({target, "", target}).status, 422);
+  }
+}
+
+TEST_F(KeysAfterRedirects, CarryARequestOutOnceAfterTwoMoves) {
+  for (const bool is_repeat : {false, true}) {
+    EXPECT_EQ(redirect(308, "key", "/headers/307").replayed, is_repeat);
+    EXPECT_EQ(redirect(307, "key").replayed, is_repeat);
+    const Received paid = driver.ask({"/count", "order", "key"});
+    EXPECT_EQ(paid.status, 200);
+    EXPECT_EQ(paid.replayed, is_repeat);
+  }
+  EXPECT_EQ(driver.ask({"/count", "another order", "key"}).status, 422);
+  EXPECT_EQ(driver.ask({"/count?elsewhere", "order", "key"}).status, 422);
 }
 
 TEST_F(KeysAfterRedirects, FollowAChain) {
