@@ -4,6 +4,7 @@
 
 #include "common/base/codec.h"
 #include "common/exchange/cut_response.h"
+#include "common/exchange/siblings.h"
 #include "common/exchange/unsent_call.h"
 
 namespace tercet::gateway {
@@ -37,11 +38,14 @@ void OutboundCalls::note_logged(ByteView inputs) {
 CallHandler OutboundCalls::handler_for(uint64_t number, std::optional<VirtualTime> inherited,
                                        const Call& call) {
   const auto alive = lifetime_.observe();
+  const bool is_dated =
+      call.is_webhook && call.request.headers.find(kFirstSentHeader) != ByteView::npos;
   const auto on_end = [this, alive, record = record_, number, is_webhook = call.is_webhook,
-                       limit = max_body(spec_.format)](const Response& whole) {
+                       is_dated, limit = max_body(spec_.format)](const Response& whole) {
     Response response = whole.body.size() <= limit
                             ? whole
                             : cut_response(whole.status, "bad response: The body is too long");
+    if (is_dated) response = in_doubt(response);  // An earlier attempt may have been sent.
     // Nobody reads so much of it, and pieces do not say whose result they are.
     if (is_webhook) response.body = response.body.substr(0, kMaxBody / 2);
     const SharedBytes input(encode(Input(CallResult{number, response, is_webhook})));

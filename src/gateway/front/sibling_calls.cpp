@@ -48,7 +48,7 @@ class SiblingCalls::SiblingCall {
     const ByteView first_sent = http::find_header(request.headers, kFirstSentHeader).value_or("");
     if (Stamp earlier = 0; absl::SimpleAtoi(Bytes(first_sent), &earlier) && earlier > 0) {
       made = std::min(made, earlier);
-      may_have_arrived_ = true;
+      may_have_arrived_ = is_later_attempt_ = true;
     }
     made_ = WallTime(std::chrono::milliseconds(made));
 
@@ -141,6 +141,8 @@ class SiblingCalls::SiblingCall {
     if (may_have_arrived_ && needs_date && made_ != WallTime{}) input.made_at = made_;
     sent_to_ = callee.spec->id;
     succession_ = succession_of(*callee.spec);
+    has_forgotten_nothing_ = owner_.loop_.wall_time() - callee.spec->born <
+                             surely_remembered_for(callee.spec->key_lifetime);
     sent_at_ = owner_.loop_.now();
     is_repeat_ = std::exchange(may_have_arrived_, true);
     if (is_repeat_) TERCET_PROBE("calls: one to a sibling was sent again");
@@ -187,6 +189,12 @@ class SiblingCalls::SiblingCall {
     // whatever their words, say nothing of an earlier sending, and are never recorded under the
     // key. The callee's failure is, so it comes back as a replay when it is asked for again.
     if (is_repeat_ && !answer.reply.replayed && response.status >= 400) {
+      // A webhook is for whichever guest has the name, and this one has never had it.
+      if (response.body == problem::kOlderThanGuest.body && is_later_attempt_ &&
+          has_forgotten_nothing_) {
+        made_ = owner_.loop_.wall_time();
+        return send_again(callee_ + " was deployed anew");
+      }
       // These two will not change, so the caller is spared the wait for its timeout.
       if (response.body == problem::kOlderThanGuest.body) return end_at_a_namesake();
       if (response.body == problem::kKeyTooOld.body) return end_as_forgotten();
@@ -278,6 +286,8 @@ class SiblingCalls::SiblingCall {
   std::string obstacle_ = "the gateway had no room for it in time";
 
   bool has_own_key_ = false;
+  bool is_later_attempt_ = false;       // Of a webhook: see kFirstSentHeader.
+  bool has_forgotten_nothing_ = false;  // The callee is younger than its keys' lifetime.
   bool may_have_arrived_;   // Some sending, of any epoch, may reach the callee or have done so.
   bool is_repeat_ = false;  // That was so before the last one.
   bool has_turn_ = false;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "common/base/codec.h"
+#include "common/exchange/unsent_call.h"
 
 namespace tercet::gateway {
 namespace {
@@ -78,6 +79,18 @@ TEST_F(OutboundCallsTest, OnlyAWebhooksResultSaysThatTheProgramDoesNotWaitForIt)
   EXPECT_FALSE(answers_the_program(of_webhook));
   under_way[2]({200});
   EXPECT_TRUE(answers_the_program(of_webhook + calls->take_results(tick).inputs));
+}
+
+TEST_F(OutboundCallsTest, AWebhookThatMayHaveArrivedEarlierNeverEndsAsNotSent) {
+  uint64_t number = 0;
+  for (const ByteView headers : {"", "tercet-first-sent: 1\r\n"}) {
+    calls->place(++number, encode(Call{.request = {"POST", "http://a.tercet/", headers},
+                                       .is_webhook = true}));
+    under_way[number](unsent_call("no room"));
+    const Bytes input = calls->take_results(tick).inputs;
+    EXPECT_EQ(was_not_sent(std::get<CallResult>(decode<Input>(input).value()).response),
+              headers.empty());
+  }
 }
 
 TEST_F(OutboundCallsTest, ResultsAreSealedInTheOrderOfTheirArrivalAndABatchAtATime) {

@@ -111,6 +111,23 @@ TEST_F(SiblingCallsTest, AWebhooksLaterAttemptIsARepeatOfItsFirst) {
   EXPECT_EQ(result.value().status, 0);
 }
 
+TEST_F(SiblingCallsTest, AWebhookGoesToANewDeploymentThatCannotHaveHadIt) {
+  callee.format = Format::kSixth;
+  headers = "Idempotency-Key: own\r\ntercet-first-sent: 1000\r\n";
+  callee.born = process.loop.wall_time() - callee.key_lifetime;
+  place();
+  reply(problem::kOlderThanGuest);
+  EXPECT_EQ(std::exchange(result, {}).value().status, 0);
+
+  callee.born = process.loop.wall_time();
+  place();
+  reply(problem::kOlderThanGuest);
+  ASSERT_FALSE(result);
+  EXPECT_GE(made_at.value(), callee.born);
+  reply({200});
+  EXPECT_EQ(result.value().status, 200);
+}
+
 TEST_F(SiblingCallsTest, ACalleeOfFormat5GetsNoRepeatBeyondItsKeysLifetime) {
   callee.format = Format::kFifth;
   callee.key_lifetime = 30s;

@@ -116,7 +116,7 @@ TEST(Outbox, DatesAnAttemptToASiblingIfAnUnansweredOneMayHaveArrived) {
     const Stamp stamp = (spec.born + sent.time_since_epoch()).time_since_epoch() / 1ms;
     std::string dated;
     for (const Response& result :
-         {unsent_call(""), Response{}, unsent_call(""), Response{500}, Response{200}}) {
+         {unsent_call(""), Response{}, Response{}, Response{500}, Response{200}}) {
       std::vector<Output> calls;
       while ((calls = shop.new_calls()).empty()) shop.run_for(1s);
       const ByteView headers = Notifier::request_of(calls.at(0)).headers;
@@ -131,6 +131,23 @@ TEST(Outbox, DatesAnAttemptToASiblingIfAnUnansweredOneMayHaveArrived) {
     }
     EXPECT_EQ(dated, format == Format::kSixth ? "--DD-" : "-----");
   }
+}
+
+TEST(Outbox, DatesAnAttemptToASiblingIfTheGuestHaltedBeforeTheLastResult) {
+  GuestSpec spec = usual_spec({"BANK=http://books.tercet/", "VERSION=1"});
+  spec.format = Format::kSixth;
+  Driver shop("driven_payer", spec);
+  shop.ask({"/hook"});
+  shop.run_for(100ms);
+  shop.ask({"/crash"});
+  shop.run_for(100ms);
+  ASSERT_EQ(shop.replica().lifecycle(), Lifecycle::kHalted);
+  shop.deliver(CallResult{shop.outputs_of(OutputKind::kCall).at(0).id, {200}, true});
+  shop.run_for(100ms);
+  ASSERT_EQ(shop.upgrade(spec, /*force=*/true), "");
+  shop.run_for(1min);
+  const Output again = shop.outputs_of(OutputKind::kCall).at(1);
+  EXPECT_THAT(Bytes(Notifier::request_of(again).headers), HasSubstr(Bytes(kFirstSentHeader)));
 }
 
 TEST(Outbox, AnOriginThatHangsLeavesRoomForOthers) {
