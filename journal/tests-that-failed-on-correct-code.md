@@ -87,3 +87,19 @@ A second reader accepted the longer tries: a guest that never thaws still fails,
 ## An archiver that died too early
 
 `a_quarantined_guest_is_not_deleted_for_want_of_a_gateway` failed in one of five whole runs. It restarts the controller, and then kills the only archiver. If the new leader had not yet heard from that archiver, `tercet stop` was rightly refused for that reason, and not for the reason under test. The helper now waits until the leader has the register. With the archiver paused for 3 s across the restart, the old test failed with the same message, and the new one passed. No assertion changed, and a second reader accepted it.
+
+## A fourth refusal
+
+We ran the tests that CI had refused under stalls of 20 to 300 ms, with a third of a core or a little more for each cluster, on a machine whose load was 100 to 1,500. `sanitized.call_results` showed [a bug of the product](bugs/planned-move-beside-slow-hosts-loses-replies.md).
+
+| test | what we found | what changed |
+| --- | --- | --- |
+| `former_seats_wait_for_archivers_that_are_merely_down` | It failed 1 run of 100. The test was frozen between its two kills, so h2 heard that h1 was replaced, and the guest was rightly refused for another reason. A gap of 0.5 s forces that. So does stopping h3 before it has deleted its replica. | The controller is paused for the kills, and the test waits for h3. It passed 100 of 100. `test_witnesses.py` and `test_former_seats.py` each had one of the two races. |
+| `each_payment_is_charged_at_most_once_and_booked_once_through_every_fault`: its tries | They timed out after 2 s, and the top rung holds each reply for 2.048 s. A repeat gets the reply only if it joins its original in those 48 ms. With a client that was 0.2 s slow, 27 tries in a row timed out. | The requests that crash the guest and fill its store wait 5 s for each try. The payers' requests are as they were. |
+| The same: its last check | It asked for the outcomes one by one, at 2 s each on the top rung, and ran out of time. | It asks for 64 at once. |
+| The same: which outcomes may be unknown | It took the bank to answer 4 s after a call's arrival, and the result to be saved within 4 s more. But the bank shares an interpreter with hundreds of payers' threads, and noted some answers 14 s after their calls. Results also wait at the gateway while the hosts are behind. Our first guess blamed only the gateway, and a check by the order of arrivals failed in the same way. | The bank must have answered such a call after the last saved call had arrived. On a calm machine that is the same bound, and it now applies to every unknown outcome. It no longer bounds how long all results may wait together. |
+| `ManyCalls` in `unit.replica` | Two cases compared CPU times. We saw neither fail. | They count looks at open calls and hashed bytes, and demand exact numbers. |
+| `so_is_one_whose_overdue_step_makes_no_call` | It passed 120 of 120. A review ends only when two seats have run the whole log, with no timer pending and no call open. | `ReviewOfAPayroll` checks that on a simulated clock under stalls. All 16 seeds fail with the former rule. |
+| `an_old_etcd_revives_no_token_though_all_that_knew…` | It passed 100 of 100. [Its cause](one-register.md#three-races-that-only-a-whole-ci-run-showed) is still only inferred. | Nothing. |
+
+CI kept no output of the templates' failure, so we do not know which of the three it was, if any. In four runs on a starved machine, a payment that was sent after the gateway's return also ended as unknown. We suppose that the starved bank let its call time out, and did not show that.

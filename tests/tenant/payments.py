@@ -27,11 +27,13 @@ class SlowBank(Served):
             self.server.arrivals.setdefault(order, []).append(time.monotonic())
             time.sleep(BANK_SECONDS)
             self.wfile.write(f"HTTP/1.1 {200 if order % 7 else 402} X\r\nConnection: close\r\nContent-Length: 0\r\n\r\n".encode())
+            self.server.answered[order] = time.monotonic()  # Among hundreds of busy threads, it can be seconds late.
 
     def __init__(self):
         super().__init__(("127.0.0.1", 0), self.Handler)
         self.origin = f"http://127.0.0.1:{self.server_address[1]}"
         self.arrivals = {}
+        self.answered = {}
 
 
 def verdict_on(order):

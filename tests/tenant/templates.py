@@ -6,6 +6,7 @@ bookings/ORDER. tests/languages runs this in the other languages.
 """
 
 import concurrent.futures
+import math
 import os
 import pathlib
 import shutil
@@ -97,7 +98,8 @@ class C(ClusterTest):
         self.addCleanup(self.cluster.run, "stop", "tickets", "--yes")
 
     def post(self, path, body=None, key=None):
-        return self.cluster.insist("tickets", "POST", path, body, key)
+        """After many stalls each reply is held for just over 2 s, so a try must last longer than that."""
+        return self.cluster.insist("tickets", "POST", path, body, key, timeout=5)
 
     def script(self, *lines):
         """Runs one transaction. A line is a verb and up to two words."""
@@ -193,8 +195,13 @@ class C(ClusterTest):
 
     def check_payments(self, payers, bank, killed_at, back_at):
         unknown = []
-        for payment in payers.payments:
-            outcome = payers.ask(payment.order)
+        with concurrent.futures.ThreadPoolExecutor(64) as pool:  # After many stalls, each reply is held for 2 s.
+            outcomes = list(pool.map(payers.ask, [payment.order for payment in payers.payments]))
+        # Results are saved in their order, but they wait at the gateway for as long as the hosts are behind.
+        last_saved_arrival = max(
+            arrival for payment, outcome in zip(payers.payments, outcomes) if outcome == verdict_on(payment.order)
+            for arrival in bank.arrivals.get(payment.order, []) if arrival < killed_at)
+        for payment, outcome in zip(payers.payments, outcomes):
             self.assertIn(payment.reply, (outcome, (202, "pending")))
             arrivals = bank.arrivals.get(payment.order, [])
             if outcome == (502, "unknown"):
@@ -202,10 +209,9 @@ class C(ClusterTest):
                 unknown.append(len(arrivals))
                 self.assertLessEqual(len(arrivals), 1)
                 self.assertLess(payment.sent, back_at)
-                if payment.reply == outcome:
+                self.assertGreater(bank.answered.get(payment.order, math.inf), last_saved_arrival)
+                if payment.reply == outcome:  # Or else it had its 202 while it waited for room.
                     self.assertGreater(payment.answered, killed_at)
-                else:  # It had its 202 while it waited for room.
-                    self.assertGreater(max(arrivals, default=killed_at), killed_at - 2 * BANK_SECONDS)
             else:
                 self.assertEqual((outcome, len(arrivals)), (verdict_on(payment.order), 1))
         counts = self.script(*[f"get bookings/{payment.order}" for payment in payers.payments])
