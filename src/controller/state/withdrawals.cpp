@@ -251,9 +251,8 @@ Outcome<> Withdrawals::apply(const Tenant& tenant, const std::string& name,
       lost += ". It is closed until `tercet caller-token` gives it one";
     deployment.left_out.push_back(std::move(lost));
   }
-  // All else changes by way of the log, and a continuation has that to its end.
-  if (spec.archive.value.is_continuation()) return {};
 
+  // All else changes by way of the log. But after a lost site even a continuation may lack its end.
   const std::optional<BackupSource>& file = deployment.file;
   const auto is_withdrawn = [&](const GuestSecret& secret) {
     return record.has_withdrawn(print_of(secret)) &&

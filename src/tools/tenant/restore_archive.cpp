@@ -78,9 +78,16 @@ Result<> restore_site(const std::function<Result<client::Cluster>()>& open_clust
         return restore_from_archive(opened, wanted.name, request);
       });
       restored += guest.has_value();
-      if (!guest) fmt::print(stderr, "tercet: {}: {}\n", wanted.name, guest.error().message);
-      if (guest && !json) announce_state(*guest);
-      waiting += guest && guest->awaits_review;
+      if (!guest) {
+        fmt::print(stderr, "tercet: {}: {}\n", wanted.name, guest.error().message);
+        continue;
+      }
+      for (const std::string& setting : guest->left_out) {
+        fmt::print(stderr, "Left out of {}, since it has been withdrawn: {}\n", wanted.name,
+                   harmless(setting));
+      }
+      if (!json) announce_state(*guest);
+      waiting += guest->awaits_review;
     }
   };
   // Enough to keep every archiver replaying while hosts take up the guests before.
