@@ -6,6 +6,7 @@ import signal
 from harness import wait_until
 from shops import Shoppers, ShopTest
 from test_rolling_upgrade import LAST_RELEASE, NEWEST_FORMAT
+from tills import TillTest
 
 
 class LostSites(ShopTest):
@@ -49,3 +50,21 @@ class LostSites(ShopTest):
             self.restart("c1", "g1", *self.cluster.ids("h"), *self.cluster.ids("a"))
             wait_until("the format has risen", lambda: self.cluster.guest("shop")["format"] == NEWEST_FORMAT)
         self.lose_site_after(roll)
+
+
+class ShortRestores(TillTest):
+    def test_amid_the_roll_a_second_restore_waits_for_consent_too(self):
+        cluster = self.start(nodes_build=LAST_RELEASE, hosts=3, archivers=3)
+        cluster.deploy("till")
+        self.pay()
+        self.await_archived()
+        cluster.kill("c1")
+        cluster.up()
+        cluster.await_whole()
+        wait_until("the leader has the register", lambda: cluster.run(
+            "token", "anyone", "--out", cluster.folder / "anyone.json", check=False).returncode == 0)
+        cluster.run("stop", "till", "--yes", "--force")
+        for flags in ([], ["--replace"]):
+            self.assertIn("once you accept", cluster.run("restore", "till", "--from-archive", *flags).stdout)
+        cluster.run("calls", "till", "--release")
+        self.assertEqual(self.pay(), 2)

@@ -250,6 +250,10 @@ RestoreVerdict ArchiveRestorer::judge(const Job& job) const {
   // A guest that has moved on from a file has left this succession's head behind.
   const bool may_have_moved =
       parts_.successions.may_have_moved(attempt.succession(), attempt.last_started());
+  // In format 5 a short restore leaves its guest under kStopping: see below.
+  const bool awaits_consent = last.archive.value.hold == Hold::kStopping &&
+                              last.archive.value.is_continuation() &&
+                              !format_rules::knows_all_holds(last.format);
   RestoreVerdict verdict =
       judge_restore({.reaches_head = attempt.has_quorum() && !order.until && !may_have_moved,
                      .has_every_reply = last.archive.value.holds_replies ||
@@ -257,7 +261,7 @@ RestoreVerdict ArchiveRestorer::judge(const Job& job) const {
                      .is_chosen_moment = order.until && attempt.has_quorum(),
                      .may_call = !last.allowed_calls.empty(),
                      .is_loss_accepted = order.accepts_loss || order.force,
-                     .hold = last.archive.value.hold});
+                     .hold = awaits_consent ? Hold::kPossibleLoss : last.archive.value.hold});
   // The nearest that a gateway of format 5 knows. The same command releases it.
   if (verdict.hold == Hold::kPossibleLoss && !format_rules::knows_all_holds(parts_.state.format()))
     verdict.hold = Hold::kStopping;
