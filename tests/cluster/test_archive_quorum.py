@@ -1,6 +1,7 @@
 """Guests depend on most of three archivers, and the status says how to end any wait for them."""
 
 import re
+import shutil
 
 import faults
 from going_back import GoingBack
@@ -158,3 +159,26 @@ class Members(QuorumTest):
         self.await_archived()
         self.end("a1")
         self.assertEqual(self.pay(), 2)
+
+    def test_one_that_starts_on_a_copy_of_a_peers_folder_counts(self):
+        cluster = self.start(hosts=3)
+        cluster.deploy("till", "payments", "--archive=all")
+        self.assertEqual(self.pay(), 1)
+        wait_until("all count", self.do_all_count)
+        cluster.kill("a1", "a2")
+        shutil.rmtree(cluster.folder / "archive/a1")
+        shutil.copytree(cluster.folder / "archive/a2", cluster.folder / "archive/a1")
+        cluster.up()
+        wait_until("all count", self.do_all_count)
+        cluster.kill("a3")
+        self.assertEqual(self.pay(), 2)
+
+    def do_all_count(self):
+        return all(each["counts"] and each["pid"] == self.cluster.pid(each["id"])
+                   for each in self.cluster.status()["archivers"])
+
+
+class InjectedFaults(QuorumTest):
+    def test_a_cut_that_would_cut_nothing_is_refused(self):
+        done = self.start(hosts=3).run("inject", "g1", "--cut=both", "--peer=a1", check=False)
+        self.assertRefused(done, "into a1 with --peer g1")

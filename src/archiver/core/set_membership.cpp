@@ -27,8 +27,11 @@ SetMembership::SetMembership(Loop& loop, Network& network, ArchiveStore& store, 
   start_over();
 }
 
+// A folder that has this archiver among the peers is a copy of another member's.
 bool SetMembership::has_peers_on_disk() const {
-  return store_.catalog().peers() && store_.catalog().peers()->set == set_;
+  const auto& stored = store_.catalog().peers();
+  return stored && stored->set == set_ &&
+         std::ranges::count(stored->peers, self_, &ArchiverAddress::id) == 0;
 }
 
 std::vector<ArchiverAddress> SetMembership::peers() const {

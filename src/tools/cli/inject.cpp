@@ -60,6 +60,13 @@ Result<api::FaultRequest> make_fault(const api::ClusterView& status,
   fault.for_ms = to_milliseconds(options.duration);
   for (const std::string& peer : options.peers) {
     TERCET_TRY(find_node(status, peer));
+    // A node knows a link that it opened only by its address, and the status has no archiver's.
+    if (std::ranges::count(status.archivers, peer, &api::ArchiverView::id) > 0 &&
+        std::ranges::count(status.gateways, options.node, &api::GatewayView::id) > 0) {
+      return fail(
+          "a gateway cannot single out an archiver: inject the fault into {} with --peer {}", peer,
+          options.node);
+    }
     fault.peers.push_back(peer);
     const auto host = std::ranges::find(status.hosts, peer, &api::HostView::id);
     if (host != status.hosts.end()) fault.peers.push_back(host->address);
