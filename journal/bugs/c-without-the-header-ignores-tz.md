@@ -13,3 +13,5 @@ Found by: a model's outside check of the languages, as what was left after `terc
 - SQLite always links `localtime`, so sound programs that never use it would be refused too.
 
 The refusal would be a guess that is wrong in both directions, so the known issue stays.
+
+**Test.** `test_a_c_program_without_the_header_does_not_pass_utc_off_as_local_time` in `test_open_wrong_answers.py`, which is expected to fail.

@@ -8,6 +8,7 @@
 //   s             sleeps for 50 ms             o      polls for 50 ms
 //   u             deletes the store's file     w      damages that
 //   n             waits for an input for 50 ms
+//   a             puts the store's file aside  b      puts that back, in place of any other
 #include <unistd.h>
 
 #include "store_digest.h"
@@ -59,6 +60,8 @@ static void run(uint64_t request, const char* steps) {
     if (*word == 'n') tercet_host_wait(50000000);
     if (*word == 'u') unlink("/data/tercet.store");
     if (*word == 'w') damage();
+    if (*word == 'a') rename("/data/tercet.store", "/data/aside");
+    if (*word == 'b') rename("/data/aside", "/data/tercet.store");
     for (const int64_t end = tercet_now() + 50000000; *word == 'o' && tercet_now() < end;)
       tercet_host_wait(0);
   }

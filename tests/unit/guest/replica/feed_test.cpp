@@ -1,4 +1,6 @@
 // The feed of commits. tests/cluster/guests/scribe.c is driven.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "common/base/codec.h"
@@ -335,6 +337,22 @@ TEST(Feed, AStoreWhoseFileIsDeletedOrDamagedIsAGap) {
   shop.write("u p f 1 c");
   shop.run_for(1min);
   shop.expect_exact_copy();
+}
+
+// Neither file has had a commit in format 6, so their marks are equal.
+TEST(Feed, OpenBugASwapOfTwoOldFilesIsAGap) {
+  GuestSpec old = settings("");
+  old.format = Format::kFifth;
+  Scribe shop(old);
+  shop.write("p first 1 c a p second 1 c");
+  shop.replica().raise_format(Format::kSixth);
+  ASSERT_EQ(shop.upgrade(settings()), "");
+  shop.expect_exact_copy();
+  shop.write("b");
+  shop.run_for(1min);
+  shop.catch_up();
+  const bool is_exact = shop.copy.digest() == shop.digest();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_exact), "is_exact");
 }
 
 TEST(Feed, CanBeMovedAndRemovedAsItRunsAndItsNumbersNeverGoBack) {

@@ -1,0 +1,104 @@
+"""Open bugs of the archive and the register. See open_bugs.py."""
+
+import contextlib
+import datetime
+import http.client
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import faults
+from going_back import GoingBack
+from harness import fresh_key, request, wait_until
+from open_bugs import demand, open_bug
+from tills import PAYMENT, TillTest
+
+
+def try_to_pay(cluster, gateway, name, headers):
+    """Returns None if no answer comes."""
+    with contextlib.suppress(OSError, http.client.HTTPException):
+        return request("POST", f"{cluster.nodes[gateway]['url']}/g/{name}/transfer", PAYMENT, headers, timeout=2)
+    return None
+
+
+def happens_within(seconds, condition):
+    deadline = time.monotonic() + seconds
+    while not (value := condition()) and time.monotonic() < deadline:
+        time.sleep(0.1)
+    return value
+
+
+class OldEtcd(GoingBack):
+    @open_bug
+    def test_the_repeat_of_a_payment_gets_no_final_refusal(self):
+        """One guest is newer than the copy of etcd, and another's token is."""
+        cluster = self.start(hosts=5)
+        cluster.deploy("older", "payments", "--on=h1,h2,h3", "--caller-token=first")
+        self.copy("etcd")
+        cluster.deploy("newer", "payments", "--on=h1,h4,h5")
+        (file := cluster.folder / "token").write_text("second")
+        cluster.run("caller-token", "older", file)
+        payments = {"newer": fresh_key(), "older": fresh_key() | {"Authorization": "Bearer second"}}
+        for name, headers in payments.items():
+            self.assertEqual(cluster.insist(name, "POST", "/transfer", PAYMENT, headers).status, 200)
+
+        def find_refusals():
+            replies = [try_to_pay(cluster, "g1", *payment) for payment in payments.items()]
+            return [reply.status for reply in replies if reply and reply.status in (401, 404)]
+
+        with ThreadPoolExecutor() as background:
+            # No leader can read the register meanwhile. With the archivers running, that takes about 0.3 s.
+            with faults.paused(cluster, "a1", "a2"):
+                cluster.kill("e1", "c1", "g1")
+                self.put_back("etcd")
+                up = background.submit(cluster.up)
+                refusals = happens_within(45, find_refusals)
+            up.result()
+        demand(not refusals, f"repeats of payments that were made got {refusals}")
+
+
+class Namesakes(TillTest):
+    @open_bug
+    def test_until_reaches_the_guest_that_had_the_name_then(self):
+        cluster = self.start(hosts=3)
+        cluster.deploy("till", "payments", "--retention-hours=1", "--rate-limit=100")
+        self.assertEqual(self.pay(), 1)
+        time.sleep(2)  # The archive's calendar is only good to a second.
+        moment = datetime.datetime.now(datetime.timezone.utc).isoformat()
+        time.sleep(2)
+        cluster.run("stop", "till", "--yes")
+        cluster.deploy("till")
+        self.assertEqual([self.pay(), self.pay()], [1, 2])
+        cluster.run("stop", "till", "--yes")
+        done = cluster.run("restore", "till", "--until", moment, check=False)
+        demand("does not have till as of that time" not in done.stderr, done.stderr)
+        self.assertEqual(done.returncode, 0, done.stderr)
+        self.assertEqual(self.pay(), 2)
+
+
+class BrokenPaths(TillTest):
+    def leaves_its_gateway(self):
+        """Cuts the till's gateway from the archivers, which the other gateway still reaches."""
+        cluster = self.cluster
+        self.pay()
+        self.await_archived()
+        owner = cluster.guest("till")["gateway"]
+        places = json.loads((cluster.folder / "layout.json").read_text())["places"]
+        archivers = [f"127.0.0.1:{place['port']}" for place in places if place["role"] == "archiver"]
+
+        def has_moved():
+            return cluster.guest("till")["gateway"] != owner
+
+        def is_refused():
+            reply = try_to_pay(cluster, owner, "till", fresh_key())
+            return reply and b"10 s behind" in reply.body
+
+        with faults.injected(cluster, [owner], cut_in=True, cut_out=True, peers=archivers):
+            wait_until("it has moved, or refuses payments", lambda: has_moved() or is_refused())
+            return happens_within(3, has_moved)
+
+    @open_bug
+    def test_a_guest_leaves_a_gateway_that_alone_cannot_reach_the_archivers(self):
+        self.start(hosts=3, gateways=2).deploy("till")
+        for _ in range(3):  # A stall of its gateway may move it once, for another reason.
+            demand(self.leaves_its_gateway(), "it stayed, and refused payments")
