@@ -12,13 +12,16 @@ class Bench : public testing::Test {
  protected:
   Counts load(FakeGateway& gateway, const std::string& first_origin) {
     run_.start = run_.measured_from = loop_.now();
-    // About 700 requests. A load with no end would bury a gateway that is short of CPU.
-    run_.end = run_.start.load() + 140ms;
+    run_.end = RealTime::max();
     options_.caller.accept_refusal = run_.overload;
     gateways_.set({gateway.origin()});
     PaymentStream stream(
         loop_, run_, gateways_, bodies_, options_,
         {first_origin + "/g/shop", PaymentsModel(PaymentsModel::Settings{}), {5000, 5000}, 1});
+    // About 700 requests. A load with no end would bury a gateway that is short of CPU. The stream
+    // begins with its first timer, however late that is, so the end is counted from there.
+    const auto begun = loop_.make_timer([&] { run_.end = loop_.now() + 140ms; });
+    begun->set(loop_.now());
     EXPECT_TRUE(loop_.run_until([&] { return gateway.requests() >= 600; }, 30s));
 
     std::optional<LoadStream::Outcome> outcome;
