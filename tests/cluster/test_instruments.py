@@ -105,13 +105,13 @@ class Instruments(ClusterTest):
     def test_a_paused_host_moves_the_clock_of_one_copy_far_more_than_that_of_three(self):
         out = self.cluster.folder / "leak"
         # So few symbols may fail a control, so the figures are judged and not the exit status.
-        done = self.cluster.run("leak", "--senders=pause-50ms", "--release=second-copy", "--json",
-                                "--symbols=20", "--active=100ms", "--rate=300", "--load=60",
-                                "--out", out, check=False)
+        # Each pause is far longer than the machine's own, which the figures cannot tell from it.
+        done = self.cluster.run("leak", "--senders=pause-1s", "--release=second-copy", "--json",
+                                "--symbols=20", "--rate=300", "--load=60", "--out", out, check=False)
         report = json.loads(done.stdout)
         self.assertEqual(report["failures"], [])
         distance = {trial["variant"]: trial["channels"][0]["ks"]["value"]
-                    for trial in report["trials"] if trial["sender"] == "pause-50ms"}
+                    for trial in report["trials"] if trial["sender"] == "pause-1s"}
         self.assertGreater(distance["none"], 0.5)
         self.assertLess(distance["second-copy"], distance["none"] / 2)
         xml.etree.ElementTree.parse(out / "channel-a.svg")
