@@ -101,6 +101,8 @@ class TwoHostsAreSlow(ClusterTest):
         with faults.injected(self.cluster, ["h1"], disk_delay_ms=60):
             with faults.injected(self.cluster, ["h2"], disk_delay_ms=120):
                 self.load.await_replies(count=300)
+                # A busy machine gathers those into fewer batches.
+                wait_until("many are late", lambda: self.cluster.guest("load-1")["late_medians"] > 50)
 
     def test_two_slow_hosts_move_the_median(self):
         self.start(hosts=3)

@@ -59,9 +59,14 @@ class LeakMeter(ClusterTest):
     def test_slips_count_from_the_deployment_whatever_the_gateway(self):
         url = self.deploy("shop", "probe", "--gateway=g1", "--slip-refill=1h")
         self.cluster.insist("shop", "GET", "/")  # Or the stall may only lengthen the start's slip.
-        self.stall_two_hosts(url)
-        self.cluster.insist("shop", "GET", "/")
-        before = wait_until("it has slipped", lambda: (g := self.cluster.guest("shop"))["slips"] and g)
+
+        def is_charged_for_a_stall():
+            """If the third host happens to be as late, no one host has decided anything."""
+            self.stall_two_hosts(url)
+            self.cluster.insist("shop", "GET", "/")
+            guest = wait_until("it has slipped", lambda: (g := self.cluster.guest("shop"))["slips"] and g)
+            return guest["bits_owed"] > 3 and guest
+        before = wait_until("it owes bits", is_charged_for_a_stall)
         self.assertIn("late-step", [count["kind"] for count in before["slips_by_kind"]])
         metrics = self.cluster.metrics("g1")
         self.assertGreater(metrics['tercet_guest_slips_total{guest="shop",kind="late-step"}'], 0)
@@ -196,13 +201,14 @@ class SlowDisks(ClusterTest):
         self.assertGreater(guest["slips_left"], 0)
         self.assertEqual((guest["slowdown"], guest["deadline_ms"]), (0, 45))
 
-        def took():
+        def is_prompt():
             began = time.monotonic()
             self.assertEqual(request("GET", guest["url"] + "/nothing").status, 404)
-            return time.monotonic() - began
+            took = time.monotonic() - began
+            # A hiccup of the machine may have added bits since.
+            return took < 0.045 + 0.008 * 2 ** self.cluster.guest("load-1")["least_rung"]
         self.load.finish()
-        wait_until("a reply comes sooner than any higher rung would let it",
-                   lambda: took() < 0.045 + 0.008 * 2 ** guest["rung"])
+        wait_until("a reply comes sooner than any higher rung would let it", is_prompt)
 
     def test_the_status_says_that_the_deadline_is_too_short(self):
         self.slow_down("20ms")
