@@ -103,6 +103,7 @@ The code and every check of it were written and run by models. Where an entry sa
 
 ## The archive
 
+- [When a call is repeated, and when the answer is believed](when-a-repeat-is-believed.md)
 - [Restores, in detail](restores-in-detail.md): the exact rules for rare cases of backups, restores, rebuilds and the register.
 - [An archive](an-archive.md): recording the log, so that a restore need not guess.
 - [A restore guesses nothing](a-restore-guesses-nothing.md): what replaced the seeds of unfinished work, and the facts that a review and a rebuild now record.
@@ -251,6 +252,7 @@ The code and every check of it were written and run by models. Where an entry sa
 
 ## Knowing that it works
 
+- [Tests under stalls](tests-under-stalls.md): why CI failed now and then, and each test's rate and cause. [The check of the promises on noisy machines](the-promises-on-noisy-machines.md) is apart, and so is [the second reading of the tests that changed](tests-changed-under-stalls.md).
 - [Breaking the speed work](breaking-the-speed-work.md), and [a second reading of the tests that it changed](tests-changed-for-speed-and-load.md).
 - [Breaking the keys, the feed, the shards and the bystanders](breaking-keys-feed-and-load.md), and [a second reading of the tests that they changed](tests-changed-for-keys-feed-and-load.md).
 - [Forty-one seeds that failed](forty-one-seeds.md): one bug in a host, and the simulator's own mistakes.

@@ -20,9 +20,22 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [Bursts that are repeated after a 503 keep a guest's limit](retried-bursts-keep-a-limit.md): all that was refused comes back together.
 - [A late crash halts a stock Go server](late-crash-halts-a-stock-go-server.md): a restart by default would empty a ledger in memory.
 - [Limits that stand](limits-that-stand.md): those that were known before.
+- [A failed deployment of shards drops a call that a shard has answered](a-failed-deployment-of-shards-drops-a-call.md)
+- [A feed misses a swap of two old files](a-feed-misses-a-swap-of-two-old-files.md)
+- [A gateway that alone cannot reach the archivers keeps its guests](a-gateway-cut-from-the-archivers-keeps-its-guests.md)
+- [A stored call's result, or a feed, turns a crash into a halt](a-stored-result-or-a-feed-makes-a-crash-final.md)
+- [Under an old etcd, the repeat of a payment gets 404 or 401](an-old-etcd-says-404-to-a-paid-repeat.md)
+- [C without the header ignores TZ](c-without-the-header-ignores-tz.md)
+- [Late outputs keep requests waiting for a call](late-outputs-keep-requests-waiting-for-a-call.md)
+- [`restore --until` never reaches an earlier guest of the name](until-never-reaches-an-earlier-namesake.md)
 
 ## Mended in part
 
+- [An injected cut between a gateway and an archiver cut nothing](an-injected-cut-cut-nothing.md)
+- [An older controller won the election](an-older-controller-won-the-election.md)
+- [Nested JSON crashed a Go guest](nested-json-crashed-a-go-guest.md)
+- [A restored namesake took a sibling's repeat](restored-namesake-took-a-repeat.md)
+- [A restored shard took a token that its service had withdrawn](restored-shard-takes-a-withdrawn-token.md)
 - [Parking let a gateway cut the only other copy of some inputs](parking-let-a-gateway-cut-its-log.md): two lost disks then cost them. They still do after a very long pause, or after an early snapshot and a change of gateway.
 - [A gateway that was cut from the hosts](a-gateway-cut-from-the-hosts.md) was the first choice for the next guest, and kept those that it could not start or repair. It still pauses its guests for 4 s.
 - [Noise halves an honest heavy guest](noise-halves-a-heavy-guest.md): one stall counted as dozens. It still can if one host has most of the noise.
@@ -322,6 +335,41 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [A test named the winner of a race](a-test-named-the-winner-of-a-race.md): a seat that diverges can be back before its standby is seated.
 - [A test saved a crash that was half undone](a-snapshot-of-a-half-undone-crash.md)
 - [Two seeds in 200,000](two-seeds-in-two-hundred-thousand.md): a clock that went back, and an audit that miscounted.
+
+## Bugs of 0.3.0, and of the way to 0.4.0
+
+- [A failed timer still charged](a-failed-timer-still-charged.md)
+- [A lasting storm kept two seats in one zone](a-lasting-storm-kept-two-seats-in-one-zone.md)
+- [A lost site undid a confirmed upgrade, and brought a replaced secret back](a-lost-site-undid-a-confirmed-upgrade.md)
+- [In format 5, a second restore dropped the wait for consent](a-second-restore-dropped-the-wait-for-consent.md)
+- [An archiver on a copy of a peer's folder waited for itself](an-archiver-on-a-peers-folder-awaited-itself.md)
+- [The archive continued a guest that had moved away](archive-continues-a-guest-that-moved-away.md)
+- [An awaited reply kept the headers of the pending body](awaited-reply-keeps-the-pending-bodys-headers.md)
+- [A backup to a pipe or a link went elsewhere](backup-to-a-pipe-goes-elsewhere.md)
+- [A cut-off gateway said 401 to the right token](cut-off-gateway-said-401.md)
+- [A restore of any file deleted a guest amid its forced recovery](file-restore-deletes-a-salvaged-guest.md)
+- [A final backup lacked a confirmed upgrade](final-backup-lacks-a-confirmed-upgrade.md)
+- [Garbage crashed a sound JavaScript guest](garbage-crashed-a-sound-javascript-guest.md)
+- [HAProxy said 400 for a payment that was made](haproxy-said-400-after-a-payment.md)
+- [Hiccups kept two seats in one zone](hiccups-keep-two-seats-in-one-zone.md)
+- [A host's hiccup refused a deployment](hosts-hiccup-refuses-a-deployment.md)
+- [A call was repeated after its receiver had forgotten the key](late-repeats-paid-twice.md)
+- [The stop of a long-lived guest was forgotten as it was recorded](long-lived-guests-stop-is-never-recorded.md)
+- [The new command could not upgrade a guest under a leader of 0.3.0](new-command-cannot-upgrade-on-the-last-release.md)
+- [One pause slowed a guest with a timed job for good](one-pause-slows-a-guest-with-a-timed-job.md)
+- [Two runs of `backup --all` deleted each other's files](overlapping-backups-delete-each-other.md)
+- [A webhook's own id spoilt its signature](own-webhook-id-spoilt-the-signature.md)
+- [A planned move beside slow hosts lost replies](planned-move-beside-slow-hosts-loses-replies.md)
+- [A redirect after a payment led to 422](redirect-after-a-payment-got-422.md)
+- [A restore of a service gave the guest that had the name before](restore-of-a-service-gives-its-predecessor.md)
+- [After a roll back, the archive gave the older of two namesakes](roll-back-makes-a-restore-take-the-older-namesake.md)
+- [A shard's redirect led to no host](shards-redirect-led-to-no-host.md)
+- [A sibling's review looked like its refusal](siblings-review-looked-like-a-refusal.md)
+- [An archiver's slow clock made `restore --until` give a later state](slow-archivers-clock-defeats-until.md)
+- [SQLite had no random source](sqlite-had-no-random-source.md)
+- [The manual turned SQLite's locks off](the-manual-turned-sqlites-locks-off.md)
+- [Two rotations at once left nodes unable to start](two-rotations-leave-nodes-unable-to-start.md)
+- [A used final backup was continued after a second move](used-file-is-continued-after-a-second-move.md)
 
 ## Bugs of 7e8ce1c3
 
