@@ -16,8 +16,10 @@ Found by: a model's outside check of the tenants' manual, at 6b688480.
 
 Such work is also refused stored calls and webhooks, which the example acquirer commits from a timer's task. A visit that a scan makes again counts as failed, but earlier visits of the same transaction do not.
 
+**A hole in that fix.** A model that read the change found it (`orphan-charges-through-a-timer`). The refused task did what is usual after a failed call, and committed a timer to try again. That timer's handler stemmed from no failed transaction, so one bill was charged under four keys in 8 s, in Go and in JavaScript. Such work may now set no timer and resend no webhook. Rust had dropped the task, and needed no change. The way "retry" of the test shows it in all three.
+
 **What was rejected.** A hook that runs after the commit would have helped only programs that use it. Dropping the function of `tercet.Go` would have missed a plain `go`, and would leave a `WaitGroup` waiting for ever.
 
 **Test.** `test_orphans`
 
-**Cost.** A worker that is first started inside a transaction that fails can never call. Work that is handed to an older worker through a queue is not seen. C has no tasks, and already refuses a call while writes are open.
+**Cost.** A worker that is first started inside a transaction that fails can never call. Work that is handed to an older worker through a queue is not seen, and neither is a plain record that such work commits and other work later acts on. C has no tasks, and already refuses a call while writes are open.

@@ -5,8 +5,8 @@ import (
 	"unsafe"
 )
 
-// ErrNotCommitted is the error of a call, or of a transaction with a stored call or a webhook, in a
-// goroutine that stems from a transaction whose writes were dropped.
+// ErrNotCommitted is the error of a call, or of a transaction with a stored call, a webhook or a
+// timer, in a goroutine that stems from a transaction whose writes were dropped.
 var ErrNotCommitted = errors.New("tercet: the transaction that began this goroutine failed, so its call does not leave")
 
 // The transaction that a goroutine stems from.

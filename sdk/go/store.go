@@ -60,7 +60,7 @@ type Tx struct {
 	past     *snapshot // What a scan reads until it writes.
 	sawPast  bool      // A read has met something that has been written since.
 	isOrphan bool      // Its goroutine stems from a transaction that failed.
-	sends    bool      // It has a stored call or a webhook.
+	sends    bool      // It has a stored call, a webhook, or a timer, whose handler could call.
 	parts    *origin
 	whole    origin
 }
@@ -233,7 +233,7 @@ func (tx *Tx) write(kind uint64, key string, value []byte, markedSize uint32) {
 	if kind == 0 && len(snapshots) > 0 {
 		tx.keepForSnapshots(key, markedSize == deletion)
 	}
-	tx.sends = tx.sends || kind == callWrite || kind == webhookWrite
+	tx.sends = tx.sends || (kind != 0 && markedSize != deletion)
 	store.visited.isKnown = false
 	store.writes = binary.LittleEndian.AppendUint64(store.writes, uint64(markedSize)<<32|kind|uint64(min(len(key), 1<<24-1)))
 	store.writes = append(append(store.writes, key...), value...)

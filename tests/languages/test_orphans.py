@@ -47,12 +47,12 @@ class Orphans:
 
 
 class InGo(Orphans, ClusterTest):
-    LANGUAGE, FLAGS, WAYS = "go", ("--listen",), ("marked", "eager", "nested", "timeout", "stored")
+    LANGUAGE, FLAGS, WAYS = "go", ("--listen",), ("marked", "eager", "nested", "timeout", "stored", "retry")
 
 
 class InRust(Orphans, ClusterTest):
-    LANGUAGE, WAYS = "rust", ("task", "job")
+    LANGUAGE, WAYS = "rust", ("task", "job", "retry")
 
 
 class InJavaScript(Orphans, ClusterTest):
-    LANGUAGE, WAYS = "js", ("signed", "awaiting", "timeout", "nested", "stored")
+    LANGUAGE, WAYS = "js", ("signed", "awaiting", "timeout", "nested", "stored", "retry")

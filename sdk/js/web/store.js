@@ -66,6 +66,8 @@ class Transaction {
 
   // Replaces any timer of that name. `at` is a Date, or milliseconds since 1970. See docs/store.md.
   setTimer(name, at, payload = "") {
+    // Its handler would stem from no transaction, and could make the call that this task was refused.
+    if (isOrphan) throw notCommitted();
     const time = new Date(at ?? NaN).getTime();
     if (Number.isNaN(time)) throw new RangeError("A timer's time must be a Date, or milliseconds since 1970");
     native.setTimer(checked(this, name), time, checked(this, payload));
@@ -108,6 +110,7 @@ class Transaction {
   }
 
   resendWebhook(id) {
+    if (isOrphan) throw notCommitted();
     native.settleFailedWebhook(checked(this, id), true);
   }
 

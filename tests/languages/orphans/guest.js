@@ -20,6 +20,7 @@ const WAYS = {
   timeout: (name) => new Promise((resolve) => setTimeout(() => resolve(charge(name)), 1)),
   nested: (name) => Promise.resolve().then(() => transact(() => [WAYS.signed(name)])[0]),
   stored: (name) => Promise.resolve().then(() => transact((tx) => tx.call("result", process.env.BANK, { body: name }))),
+  retry: (name) => Promise.resolve().then(() => transact((tx) => tx.setTimer(`retry ${name}`, 0, name))),
 };
 
 const start = (way, name) => WAYS[way](name).catch(({ message }) => message.includes("does not leave") && console.log(`refused ${name};`));
@@ -54,5 +55,8 @@ async function serve(name) {
 
 export default {
   fetch: (request) => request.text().then(serve).then(() => new Response()),
-  timer: (tx, { name, result }) => result || begin(tx, name),
+  timer(tx, { name, payload, result }) {
+    if (payload) charge(payload);
+    else if (!result) begin(tx, name);
+  },
 };

@@ -12,6 +12,15 @@ impl Charge {
         let request = Request::new("POST", std::env::var("BANK").unwrap(), self.0.take().unwrap());
         let _ = tercet::fetch(&request, Duration::from_secs(30)).await;
     }
+
+    fn leave_to_a_timer(mut self) {
+        let name = self.0.take().unwrap();
+        tercet::transact(|tx| {
+            tx.set_timer(&format!("retry {name}"), SystemTime::now(), &name);
+            Ok::<_, StoreError>(())
+        })
+        .unwrap();
+    }
 }
 
 impl Drop for Charge {
@@ -29,11 +38,13 @@ fn write(key: &str) {
 }
 
 fn begin(tx: &mut Transaction, name: &str) -> Result<(), StoreError> {
-    let task = Charge(Some(name.into())).make();
+    let charge = Charge(Some(name.into()));
     if name.contains("job") {
-        tercet::spawn_job(task);
+        tercet::spawn_job(charge.make());
+    } else if name.contains("retry") {
+        tercet::spawn(async { charge.leave_to_a_timer() });
     } else {
-        tercet::spawn(task);
+        tercet::spawn(charge.make());
     }
     tx.put("charging", "");
     if name.ends_with("fails") {
@@ -79,6 +90,12 @@ async fn serve(request: Request) -> Response {
 }
 
 fn main() {
-    tercet::on_timer(|tx, timer| begin(tx, &timer.name));
+    tercet::on_timer(|tx, timer| {
+        if timer.payload.is_empty() {
+            return begin(tx, &timer.name);
+        }
+        tercet::spawn(Charge(String::from_utf8(timer.payload.clone()).ok()).make());
+        Ok(())
+    });
     tercet::serve(serve);
 }

@@ -51,6 +51,13 @@ func begin(tx *tercet.Tx, name string) error {
 				return nil
 			}))
 		}()
+	case "retry":
+		go func() {
+			report(name, tercet.Transact(func(tx *tercet.Tx) error {
+				tx.SetTimer("retry "+name, time.Now(), []byte(name))
+				return nil
+			}))
+		}()
 	}
 	tx.Put("charging", nil)
 	switch words[2] {
@@ -91,6 +98,10 @@ func serve(_ http.ResponseWriter, request *http.Request) {
 func main() {
 	tercet.OnTimer(func(tx *tercet.Tx, timer tercet.Timer) error {
 		if timer.Result != nil {
+			return nil
+		}
+		if len(timer.Payload) > 0 {
+			go charge(string(timer.Payload))
 			return nil
 		}
 		return begin(tx, timer.Name)
