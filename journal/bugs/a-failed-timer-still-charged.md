@@ -22,4 +22,4 @@ Such work is also refused stored calls and webhooks, which the example acquirer 
 
 **Test.** `test_orphans`
 
-**Cost.** A worker that is first started inside a transaction that fails can never call. Work that is handed to an older worker through a queue is not seen, and neither is a plain record that such work commits and other work later acts on. C has no tasks, and already refuses a call while writes are open.
+**Cost.** A worker that is first started inside a transaction that fails can never call, and [a queue can pass the refusal on to sound jobs](a-failed-transaction-poisons-a-queue.md). Work that is handed to an older worker through a queue is not seen, and neither is a plain record that such work commits and other work later acts on. C has no tasks, and already refuses a call while writes are open.

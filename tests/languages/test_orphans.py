@@ -6,6 +6,7 @@ way and then ends so. The task posts those words to the bank, or logs that it wa
 
 from harness import BUILD, ClusterTest, wait_until
 from notifier_cases import Merchant
+from open_bugs import demand, open_bug
 
 
 class Orphans:
@@ -56,3 +57,11 @@ class InRust(Orphans, ClusterTest):
 
 class InJavaScript(Orphans, ClusterTest):
     LANGUAGE, WAYS = "js", ("signed", "awaiting", "timeout", "nested", "stored", "retry")
+
+    @open_bug
+    def test_a_queue_charges_for_a_sound_job_behind_that_of_a_failed_transaction(self):
+        # The job "sound" is added outside any transaction, while the job "failed" still runs.
+        self.ask("queue")
+        wait_until("the last job has ended", lambda: "sound" in self.charged() or "refused sound;" in self.cluster.run("logs", "shop").stdout)
+        self.assertNotIn("failed", self.charged())
+        demand("sound" in self.charged(), "its call was refused")

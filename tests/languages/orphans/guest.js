@@ -43,7 +43,25 @@ function visit(tx, key) {
   if (key === "row/c") tx.delete(key);
 }
 
+// As in the package p-queue, there is no worker: the end of one job starts the next.
+const jobs = [];
+const runFirstJob = () => jobs[0]().finally(() => jobs.shift() && jobs.length && runFirstJob());
+const enqueue = (name) => jobs.push(() => start("signed", name)) === 1 && runFirstJob();
+
+function queueBehindAFailure() {
+  try {
+    transact(() => {
+      enqueue("failed");
+      throw new Error("it aborts");
+    });
+  } catch {
+    write("sound");
+    enqueue("sound");
+  }
+}
+
 async function serve(name) {
+  if (name === "queue") return queueBehindAFailure();
   if (name === "scan") return ["row/a", "row/b", "row/c"].forEach(write) ?? scan("row/", "", visit);
   if (name.startsWith("timer")) return transact((tx) => tx.setTimer(name, 0));
   try {
