@@ -28,6 +28,11 @@ class Thresholds(ClusterTest):
         self.open_shop("litterer", "--memory-mib=32")
         self.serve_all(["/litter?20", "/report?1", "/litter?0", "/buffer?20"])
 
+    def test_javascript_collects_its_garbage_for_strings_that_need_the_room(self):
+        self.open_shop("litterer", "--memory-mib=32")
+        for route in ("linesByLoop", "linesByCallback"):
+            self.serve_all(["/litter?20", "/report?1", "/litter?0", f"/{route}?20"])
+
     def test_javascript_throws_on_deep_data(self):
         self.open_shop("litterer")
         for route in ("parse", "revive", "stringify", "clone", "flat", "join", "pattern"):

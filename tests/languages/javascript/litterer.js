@@ -10,6 +10,12 @@ const routes = {
   keep: (count) => (held.kept = mibs(count)).length,
   buffer: (count) => new Uint8Array(count << 20).length,
   text: (count) => "x".repeat(count << 20).length,
+  // Neither makes an object as its strings pile up.
+  linesByLoop(count) {
+    const lines = [];
+    while (lines.length < count * 16) lines.push("x".repeat(1 << 16));
+  },
+  linesByCallback: (count) => Array.from({ length: count * 16 }, () => "x".repeat(1 << 16)),
   // Each cycle outlives a collection of young objects, as one that awaits a call does.
   litter(count) {
     held.order = { receipt: mibs(count) };
