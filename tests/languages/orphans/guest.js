@@ -20,6 +20,7 @@ const WAYS = {
   timeout: (name) => new Promise((resolve) => setTimeout(() => resolve(charge(name)), 1)),
   nested: (name) => Promise.resolve().then(() => transact(() => [WAYS.signed(name)])[0]),
   stored: (name) => Promise.resolve().then(() => transact((tx) => tx.call("result", process.env.BANK, { body: name }))),
+  retry: (name) => Promise.resolve().then(() => transact((tx) => tx.setTimer(`retry ${name}`, 0, name))),
 };
 
 const start = (way, name) => WAYS[way](name).catch(({ message }) => message.includes("does not leave") && console.log(`refused ${name};`));
@@ -42,7 +43,25 @@ function visit(tx, key) {
   if (key === "row/c") tx.delete(key);
 }
 
+// As in the package p-queue, there is no worker: the end of one job starts the next.
+const jobs = [];
+const runFirstJob = () => jobs[0]().finally(() => jobs.shift() && jobs.length && runFirstJob());
+const enqueue = (name) => jobs.push(() => start("signed", name)) === 1 && runFirstJob();
+
+function queueBehindAFailure() {
+  try {
+    transact(() => {
+      enqueue("failed");
+      throw new Error("it aborts");
+    });
+  } catch {
+    write("sound");
+    enqueue("sound");
+  }
+}
+
 async function serve(name) {
+  if (name === "queue") return queueBehindAFailure();
   if (name === "scan") return ["row/a", "row/b", "row/c"].forEach(write) ?? scan("row/", "", visit);
   if (name.startsWith("timer")) return transact((tx) => tx.setTimer(name, 0));
   try {
@@ -54,5 +73,8 @@ async function serve(name) {
 
 export default {
   fetch: (request) => request.text().then(serve).then(() => new Response()),
-  timer: (tx, { name, result }) => result || begin(tx, name),
+  timer(tx, { name, payload, result }) {
+    if (payload) charge(payload);
+    else if (!result) begin(tx, name);
+  },
 };
