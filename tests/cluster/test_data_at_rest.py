@@ -85,6 +85,8 @@ class RestoredStates(SiteTest):
         cluster.run("inject", "g1", "--cut=both", "--peer=h3")
         restore = self.begin("restore", "till", backup, "--continue")
         wait_until("all have the state", lambda: len({path.parent for path, _ in holders(hosts, CARD)}) == 3)
+        wait_until("h1 needs the leader no more", lambda: any(
+            (seat["host"], seat["state"]) == ("h1", "voting") for seat in (cluster.guest("till") or {}).get("replicas", [])))
         cluster.run("inject", "c1", "--cut=both", "--peer=h1")
         self.await_down("h1")
         cluster.run("inject", "g1", "--clear")
