@@ -98,6 +98,7 @@ We ran the tests that CI had refused under stalls of 20 to 300 ms, with a third 
 | `each_payment_is_charged_at_most_once_and_booked_once_through_every_fault`: its tries | They timed out after 2 s, and the top rung holds each reply for 2.048 s. A repeat gets the reply only if it joins its original in those 48 ms. With a client that was 0.2 s slow, 27 tries in a row timed out. | The requests that crash the guest and fill its store wait 5 s for each try. The payers' requests are as they were. |
 | The same: its last check | It asked for the outcomes one by one, at 2 s each on the top rung, and ran out of time. | It asks for 64 at once. |
 | The same: which outcomes may be unknown | It took the bank to answer 4 s after a call's arrival, and the result to be saved within 4 s more. But the bank shares an interpreter with hundreds of payers' threads, and noted some answers 14 s after their calls. Results also wait at the gateway while the hosts are behind. Our first guess blamed only the gateway, and a check by the order of arrivals failed in the same way. | The bank must have answered such a call after the last saved call had arrived. On a calm machine that is the same bound, and it now applies to every unknown outcome. It no longer bounds how long all results may wait together. |
+| `sanitized.call_results`, with one gateway | In 3 runs of 23 a connection was reset. A slow gateway shortens its accept queue, and the kernel then answers with SYN cookies. It resets a client whose first segment it has dropped. A plain socket with a queue of 16 reset 337 of 600 such clients, and had accepted none of them. That this was the test's reset is inferred. | An order whose connection is reset is sent again, and the bank must get each order exactly once. It passed 30 of 30. |
 | `ManyCalls` in `unit.replica` | Two cases compared CPU times. We saw neither fail. | They count looks at open calls and hashed bytes, and demand exact numbers. |
 | `so_is_one_whose_overdue_step_makes_no_call` | It passed 120 of 120. A review ends only when two seats have run the whole log, with no timer pending and no call open. | `ReviewOfAPayroll` checks that on a simulated clock under stalls. All 16 seeds fail with the former rule. |
 | `an_old_etcd_revives_no_token_though_all_that_knew…` | It passed 100 of 100. [Its cause](one-register.md#three-races-that-only-a-whole-ci-run-showed) is still only inferred. | Nothing. |
