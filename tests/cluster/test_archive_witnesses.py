@@ -99,7 +99,9 @@ class Rosters(SiteTest):
         self.lose_site()
         self.open_new_site()
         self.launch("a1", "a4", "a5", "a6", flags=["--set=set1"])
-        self.assertRefused(self.restore(), "most archivers")
+        # Which refusal comes depends on whether the three strangers have heard each other before a1.
+        self.assertRefused(refused := self.restore())
+        self.assertRegex(refused.stderr, "most archivers must answer first|0 of the 4 archivers of till can vouch")
         self.launch("a2", "a3")
         self.forget("a4", "a5", "a6")
         self.await_counting()
