@@ -76,7 +76,8 @@ class LeakMeter(ClusterTest):
         before = wait_until("its slips have ended",
                             lambda: (g := self.cluster.guest("shop"))["rung"] == 0 and g)
         self.cluster.run("move", "shop", "g2")
-        after = self.cluster.guest("shop")
+        after = wait_until("it has resumed",
+                           lambda: "resumption" in str((g := self.cluster.guest("shop"))["slips_by_kind"]) and g)
         kinds = {count["kind"]: count["slips"] for count in after["slips_by_kind"]}
         self.assertEqual((kinds.pop("new-gateway"), kinds.pop("resumption")), (1, 1))
         self.assertEqual(after["slips"] - before["slips"], sum(kinds.values()), "the move itself is excused")
