@@ -27,6 +27,8 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [Under an old etcd, the repeat of a payment gets 404 or 401](an-old-etcd-says-404-to-a-paid-repeat.md)
 - [C without the header ignores TZ](c-without-the-header-ignores-tz.md)
 - [A failed transaction poisons a shared queue](a-failed-transaction-poisons-a-queue.md)
+- [One new declaration ends all repeats after a restore](one-declaration-ends-all-repeats.md)
+- [An exact restore drops a setting that was given again](exact-restore-drops-what-was-given-again.md)
 - [Late outputs keep requests waiting for a call](late-outputs-keep-requests-waiting-for-a-call.md)
 - [`restore --until` never reaches an earlier guest of the name](until-never-reaches-an-earlier-namesake.md)
 

@@ -102,3 +102,45 @@ class BrokenPaths(TillTest):
         self.start(hosts=3, gateways=2).deploy("till")
         for _ in range(3):  # A stall of its gateway may move it once, for another reason.
             demand(self.leaves_its_gateway(), "it stayed, and refused payments")
+
+
+class ChangedPartners(TillTest):
+    def lose_and_restore_site(self):
+        self.destroy_site()
+        self.bank.answering.set()
+        self.cluster.up()
+        wait_until("it is restored", lambda: self.cluster.run("restore", "--site", check=False).returncode == 0)
+
+    @open_bug
+    def test_an_open_call_is_sent_again_though_another_partner_was_declared_before_it(self):
+        cluster, key = self.start(hosts=3), fresh_key()
+        self.open_shop("shop", "--archive=all")
+        cluster.run("upgrade", "shop", "--discard-memory", *(
+            f"{option}={origin}" for option in ("--allow-call", "--idempotent-origin")
+            for origin in (self.bank.origin, "http://127.0.0.1:1")))
+        time.sleep(3)  # The call is made well after the upgrade.
+        self.bank.held.add(1)
+        self.assertEqual(self.charge(1, key | {"Prefer": "respond-async"}).status, 202)
+        wait_until("the bank has the charge", lambda: self.bank.arrivals)
+        self.lose_and_restore_site()
+        reply = self.charge(1, key)
+        demand(reply.status == 200, f"the card was charged, and its order got {reply.status}: {reply.body}")
+
+    @open_bug
+    def test_an_exact_restore_keeps_an_origin_that_was_withdrawn_and_given_again(self):
+        cluster = self.start(hosts=3)
+        self.open_shop("shop", "--archive=all", bank_honours_keys=False)
+        cluster.run("upgrade", "shop", "--no-calls", "--discard-memory")
+        self.await_archived()
+
+        def mentions():
+            return (self.etcd().read("/tercet/state/routes/specs/") or b"").count(self.bank.origin.encode())
+        before = wait_until("etcd has the first settings", mentions)
+        with faults.paused(cluster, *cluster.ids("a")):  # So the leader dies before the upgrade has ended.
+            self.begin("upgrade", "shop", "--discard-memory", "--allow-call", self.bank.origin)
+            wait_until("etcd has the order", lambda: mentions() > before)
+            cluster.kill("c1")
+        wait_until("the new program serves", lambda: self.charge(1).status == 200)
+        self.lose_and_restore_site()
+        reply = self.charge(2)
+        demand(reply.status == 200, f"the restored guest may not call its bank, and answers {reply.status}: {reply.body}")
