@@ -65,6 +65,39 @@ Models that wrote none of these changes read each against the test that it repla
 | `TwoDisksAreLostMeanwhile.test_the_archive_has_all_that_was_saved_though_the_gateway_changed` | It also accepts a guest that serves again with no forced recovery. | As strict about the promise: each saved input must still be replayed. The old test was wrong to require force, which nothing promises. A run that needs no force does not test the forced recovery from the archive. |
 | `TwoDisksAreLostMeanwhile.test_a_recovery_that_is_forced_under_a_stranded_gateway_needs_no_restart` | It shares that scene. | Unchanged: with no archivers, the forced recovery must still succeed. |
 
+## Instruments, templates and the harness
+
+| test | change | verdict |
+| --- | --- | --- |
+| `Bench` in `payment_stream_test.cpp` | The load's 140 ms count from the stream's first timer. | As strict. The old one was wrong, since a stall before that timer shortened the load. |
+| `test_instruments.py`, a paused host | Each pause lasts 1 s, where it lasted 50 to 100 ms. The limits are the same. | As strict for the claim that three copies hide a paused host, since the signal to hide is larger. **Narrower** for the instrument: this test no longer shows that it can read short pauses. The old one was wrong on a machine whose own stalls are as long. It takes 110 s in place of 30. |
+| `test_host_faults.py`, two slow hosts | The disks stay slow until over 50 medians are late. | **A little weaker.** The old one was wrong to take 300 replies for over 50 batches. But it bounded the share of late medians, and the new one passes if 50 come within a minute. A bound on late medians for each batch would restore that. |
+| `test_leak_meter.py`, slips count from the deployment | It repeats the stall until over 3 bits are owed. | As strict for its subject, which is that a move keeps the counts. **Weaker** for the charge itself: a meter that charged only some stalls, or too little for each, would now pass. The old one was wrong when the third host was as late. |
+| `test_leak_meter.py`, the ladder lets go | A reply's bound is from the least rung at that moment. | As strict. A guest that stays above what its bits demand still fails. The old one went by a rung that a later stall could outdate. |
+| `test_greedy_tenants.py`, waking from a nap | It waits for two results. | Stricter. The old one could pass before the nap had begun. |
+| `test_data_at_rest.py`, the card's number | No part of it repeats. | Stricter. Compression could hide the old one, both from the searches that must find it and from those that must not. |
+| `test_data_at_rest.py`, restored states | The first host is cut from the leader only once it votes. | As strict, and no assertion changed. The old scene could leave the guest with one usable seat, so the restore was right to wait. |
+| `tests/tenant/templates.py`, tries and the last questions | A try lasts 5 s, and outcomes are asked for 64 at once. | As strict. The test promises nothing about speed, and a try of 2 s could not outlast the top rung. |
+| The same, which outcomes may be unknown | The bank must have answered after the last saved call arrived. | Stricter in that it covers every unknown outcome. **Weaker** in that it has no bound in seconds: a gateway that had saved no result for long before its death would pass. The old bound was wrong for a bank that is late. |
+| `insist` in the cluster tests' harness | After 10 s, each try lasts at least 5 s. | As strict for what is answered. **Looser** for every test that uses it: a guest whose replies all take 2 to 5 s now passes, and used to fail after a minute. The manual allows such replies on the top rung, so the old one was wrong. No test should rest on it for a bound in time. |
+| `KeysAfterRedirects`, a client that keeps its method | It is replaced by a test that demands 422, and one of two moves is added. | As strict for the manual's present rule. The old one demanded what let a payment be made twice. |
+| `Outbox.DatesAnAttemptToASiblingIfAnUnansweredOneMayHaveArrived` | The third result is unknown, where it was "not sent". | As strict only together with the new `AWebhookThatMayHaveArrivedEarlierNeverEndsAsNotSent`. The old one was right, but its rule has moved from the replica to the gateway. |
+| `tests/languages/test_orphans.py` | Each language has one more way to start work. | Stricter. The old cases are as they were. |
+
+## The new tests of open bugs
+
+All seven showed their bugs in both of two runs on one core, under stalls of 20 to 300 ms.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `OldEtcd` | New. | Sound. With the archivers paused, both refusals lasted for all of the 22 s that were watched, so a slow machine cannot miss them. Either refusal keeps the test open, so it will not tell when only one is fixed. |
+| `Namesakes` | New. | Sound. A slow machine only widens its gaps. |
+| `BrokenPaths` | New, with up to three scenes. | Sound. Chance must move the guest three times to fail it, and a fix must hold three times. |
+| `Crashes`, with a stored call | New. | Sound. The order of its events is forced, and the call's timeout is a minute. |
+| `Crashes`, with a feed | New. | Sound under such stalls. It needs the feed to act within the guest's wait of 2 s, and does not wait until the last batch's answer has arrived. By reading, a freeze of about 2 s at that moment could hide the bug, and it has no second try. |
+| `WrongAnswers`, a failed deployment | New, with up to ten scenes. | Sound. One scene showed the bug 89 times of 89 on a calm machine, and 34 of 35 under stalls. A fix must hold ten times. |
+| `WrongAnswers`, local time | New. | Sound. Nothing in it depends on timing. |
+
 ## What followed
 
 | finding | what was done |
@@ -74,3 +107,6 @@ Models that wrote none of these changes read each against the test that it repla
 | No load notices a guest that is left on the top rung. | `OneHostsBits.OfOneLongStallLeaveNoBusyGuestOnTheTopRung` does, on a simulated clock. |
 | The test of the nap showed no result after the nap. | It awaits a second result. |
 | The workload of `Fetching` is easier. | It stays so while [its bug](bugs/late-outputs-keep-requests-waiting-for-a-call.md) is open. That has its own test, which is expected to fail. |
+| The tests of a paused host, of two slow hosts, of slips and of the templates' unknown outcomes each check less, and `insist` bounds no reply's time. | Nothing yet. |
+
+Five later changes had no second reader: the repeat after a reset in `test_call_results.py`, the second refusal in `test_archive_witnesses.py`, the wait for a resumption in `test_leak_meter.py`, and the two new tests of `ChangedPartners`.
