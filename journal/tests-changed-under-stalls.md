@@ -109,4 +109,4 @@ All seven showed their bugs in both of two runs on one core, under stalls of 20 
 | The workload of `Fetching` is easier. | It stays so while [its bug](bugs/late-outputs-keep-requests-waiting-for-a-call.md) is open. That has its own test, which is expected to fail. |
 | The tests of a paused host, of two slow hosts, of slips and of the templates' unknown outcomes each check less, and `insist` bounds no reply's time. | Nothing yet. |
 
-Five later changes had no second reader: the repeat after a reset in `test_call_results.py`, the second refusal in `test_archive_witnesses.py`, the wait for a resumption in `test_leak_meter.py`, and the two new tests of `ChangedPartners`.
+Six later changes had no second reader: the wait for the register in the harness, the repeat after a reset in `test_call_results.py`, the second refusal in `test_archive_witnesses.py`, the wait for a resumption in `test_leak_meter.py`, and the two new tests of `ChangedPartners`.

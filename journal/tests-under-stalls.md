@@ -22,6 +22,7 @@ The gain was not measured by itself, since no CPU was stolen while we worked.
 | 1 | 886 | 14 | 7 in five minutes in which the machine ran out of memory, and froze everything for up to 36 s. The other 7 are in the table below. |
 | 2 | 897 | 5 | 3 in the table below, a class name that clashed, and a package that the checkout lacked. |
 | 3 | 932, with `promises` | 3 | All in the table below. |
+| With no stalls, 56 at once | 931 | 0 | |
 | The sanitized clusters, twice | 50 | 0 | |
 
 ## Each test
@@ -51,6 +52,7 @@ The gain was not measured by itself, since no CPU was stolen while we worked.
 | `leak_meter`, slips count from the deployment | 3 of about 47 | 0 of 20 | Test: a slip costs no bits if the third host is late too, which we infer. It also read the slips before the moved guest had resumed. |
 | `leak_meter.SlowDisks` | 1 of about 29 | 0 of 20 | Test: later stalls added bits after it had read the rung. |
 | `archive_witnesses`, archivers with no room | 1 of 3 | 0 of 20 | Test: either of two refusals is right, by which archivers hear each other first. Both orders were forced. |
+| `archive`, a site destroyed under load | 1 run of CI, with no stalls; its first step alone 3 of 72 | 0 of 80 of that step | Test: `tercet up` can return 0.1 s before the leader has the register, and the test took the API's 503 for its token. Every new cluster now waits for that. Three passes under stalls had missed it. |
 | `unit.bench`, with stops of 60 ms | 3 of 87 | 0 of 247 | Test: its load was timed from before its stream began. |
 | `instruments`, a paused host | 5 of 14 | 0 of 20 | Test: its pauses were no longer than the machine's own. They now last 1 s, with the same limits. |
 | `data_at_rest.RestoredStates` | 2 of 14 | 0 of 20 | Test: it cut a host off before that knew of its seat. |
