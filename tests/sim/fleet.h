@@ -46,6 +46,7 @@ class Fleet {
     uint32_t slots = kSlots;
     size_t archivers = 0;
     archive::Archiver::Options archiver;
+    controller::PastLimits past;
   };
   static constexpr uint32_t kSlots = 3;
 

@@ -57,6 +57,8 @@ class GoingBack {
     setup.fleet.archivers = 3;
     setup.fleet.archiver = draw_archiver_options(random);
     setup.spec.archive.value.holds_replies = random.percent(60);
+    // Each stop is then packed at once, as it otherwise is some minutes later.
+    if (random.percent(50)) setup.fleet.past = {.recent = 0, .batch = 1, .open_page_bytes = 40};
     return setup;
   }
 

@@ -131,6 +131,8 @@ bool Archiver::greet(Connections::iterator connection, const ArchiverHello& hell
     return give_cold_pages(*connection, *asked);
   if (asks_one_of<Greeting, AskCopies, AskUnlisted, ReadRuns, ReadFile, ReadStoredPages>(hello))
     return serve_peer(*connection, hello);
+  if (const auto* asked = std::get_if<ReadRegister>(&hello.purpose))
+    return give_register(*connection, *asked);
   if (std::holds_alternative<FeedLink>(hello.purpose)) {
     if (connection->link->peer_may_be(any_node(Role::kGateway)) && membership_.takes_part())
       feeds_.adopt(std::move(connection->link));
@@ -156,11 +158,12 @@ bool Archiver::greet(Connections::iterator connection, const ArchiverHello& hell
           [&](const AskStanding& asked) { answer_standing(*connection, asked); },
           [&](const AskCaughtUp& asked) { answer_when_caught_up(*connection, asked); },
           [&](const StopNotice& stop) { take_stop(*connection, stop); },
-          [&](const ClaimRegister& claim) {
-            answer(*connection, encode(register_.grant(claim, membership_.view())));
+          [&](const AskForRegister& asked) {
+            answer(*connection,
+                   encode(register_.grant(asked, membership_.view(), membership_.start())));
           },
-          [&](const StoreRegister& sent) {
-            answer(*connection, encode(register_.store(sent, membership_.view())));
+          [&](const OfferRegister& offer) {
+            answer(*connection, encode(register_.store(offer, membership_.view())));
           },
           [&](const AskFormerSites&) { answer(*connection, encode(site_->former_sites())); },
           [&](const AskReplay& asked) {
@@ -176,12 +179,25 @@ bool Archiver::greet(Connections::iterator connection, const ArchiverHello& hell
 // One that does not count still tells a leader that only looks that there is a register. A new etcd
 // learns its format from that.
 bool Archiver::may_answer_of_register(const ArchiverHello& hello) const {
-  if (const auto* sent = std::get_if<StoreRegister>(&hello.purpose))
-    return sent->site == site_->site() && membership_.counts();
-  const auto* claim = std::get_if<ClaimRegister>(&hello.purpose);
-  if (!claim) return true;
+  if (const auto* offer = std::get_if<OfferRegister>(&hello.purpose))
+    return offer->sent.site == site_->site() && membership_.counts();
+  const auto* asked = std::get_if<AskForRegister>(&hello.purpose);
+  if (!asked) return true;
+  const auto& [site, term] = asked->claim;
   const bool may_be_read = membership_.takes_part() || register_.kept().promised > 0;
-  return claim->site == site_->site() && (claim->term == 0 ? may_be_read : membership_.counts());
+  return site == site_->site() && (term == 0 ? may_be_read : membership_.counts());
+}
+
+// A peer reads it after its greeting, when etcd may list neither of the two.
+bool Archiver::give_register(Connection& connection, const ReadRegister& asked) {
+  const auto may_read = [this](const NodeIdentity& peer) {
+    return peer.role == Role::kController ||
+           (peer.role == Role::kArchiver &&
+            std::ranges::count(membership_.peers(), peer.id, &ArchiverAddress::id) > 0);
+  };
+  if (!connection.link->peer_may_be(may_read)) return false;
+  answer(connection, encode(register_.read(asked.known, membership_.start())));
+  return true;
 }
 
 bool Archiver::serve_peer(Connection& connection, const ArchiverHello& hello) {
@@ -222,7 +238,7 @@ bool Archiver::serve_peer(Connection& connection, const ArchiverHello& hello) {
 }
 
 PeerState Archiver::give_state() const {
-  PeerState state{.kept_register = register_.kept()};
+  PeerState state{.kept_register = register_.without_entries()};
   for (const auto& [id, succession] : store_->catalog().successions())
     state.standings.push_back(store_->catalog().standing_of(id));
   return state;

@@ -74,6 +74,7 @@ class Archiver {
   bool give_cold_pages(Connection& connection, const ReadColdPages& asked);
   bool serve_peer(Connection& connection, const ArchiverHello& hello);
   bool may_answer_of_register(const ArchiverHello& hello) const;
+  bool give_register(Connection& connection, const ReadRegister& asked);
   AskToGive::Answer grant(const AskToGive& asked);
   // Null unless that peer may have it.
   const StoredBlob* find_blob_for(const Link& link, const std::string& hash) const;

@@ -1,22 +1,56 @@
 #include "archiver/core/register_keeper.h"
 
-#include "cluster/records/keys.h"
-#include "cluster/records/register_records.h"
+#include "archiver/core/missed_stops.h"
+#include "cluster/records/past_page.h"
 
 namespace tercet::archive {
 
-ClaimRegister::Answer RegisterKeeper::grant(const ClaimRegister& claim, const SetView& view) {
-  const bool is_later = claim.term > kept().promised;
-  if (is_later) store_.record(claim);
-  return {view, is_later || claim.term == 0, kept()};
+KeptRegister RegisterKeeper::without_entries() const {
+  const RegisterCopy& own = kept().copy;
+  return {kept().promised, {own.mark, own.keepers, own.origins, {}, own.may_be_behind}};
 }
 
-StoreRegister::Answer RegisterKeeper::store(const StoreRegister& sent, const SetView& view) {
+ReadRegister::Answer RegisterKeeper::read(const RegisterDigests& known, uint64_t start) const {
+  const RegisterEntries& entries = kept().copy.entries;
+  return {start, without_entries(), patch_for(known, entries, digests_of(entries, known.seed))};
+}
+
+AskForRegister::Answer RegisterKeeper::grant(const AskForRegister& asked, const SetView& view,
+                                             uint64_t start) {
+  const bool is_later = asked.claim.term > kept().promised;
+  if (!is_later)
+    return {view, asked.claim.term == 0, {start, without_entries(), {.is_last = true}}};
+  store_.record(asked.claim);
+  return {view, true, read(asked.known, start)};
+}
+
+OfferRegister::Answer RegisterKeeper::store(const OfferRegister& offer, const SetView& view) {
+  const StoreRegister& sent = offer.sent;
   const RegisterCopy& own = kept().copy;
   const bool follows =
       sent.after ? *sent.after == own.mark && !own.may_be_behind : sent.copy.mark >= own.mark;
-  if (follows && sent.copy.mark.term >= kept().promised) take(sent);
-  return {view, kept().promised, own.mark};
+  std::optional<RegisterDigests> draft;
+  if (follows && sent.copy.mark.term >= kept().promised) {
+    if (sent.after) {
+      store_.record(sent);
+      for (const RegisterEntry& entry : sent.copy.entries) act_on(entry);
+    } else {
+      draft = patch_draft(offer);
+    }
+  }
+  return {view, kept().promised, own.mark, std::move(draft)};
+}
+
+// Whichever leader began the draft, its digests say whether it is now this one's copy.
+std::optional<RegisterDigests> RegisterKeeper::patch_draft(const OfferRegister& offer) {
+  if (!draft_) draft_ = kept().copy.entries;
+  apply_patch(offer.patch, *draft_);
+  RegisterDigests digests = digests_of(*draft_, offer.whole.seed);
+  if (digests != offer.whole) return digests;
+  RegisterCopy whole = offer.sent.copy;
+  whole.entries = *std::exchange(draft_, std::nullopt);
+  replace_with(std::move(whole));
+  return std::nullopt;
 }
 
 // A confirmed change is on most of the set. So if this one has lost its copy, it vouches for the
@@ -33,27 +67,55 @@ void RegisterKeeper::learn(std::vector<KeptRegister> peers, size_t set_size) {
   const RegisterCopy& own = kept().copy;
   const bool vouches = own.vouches() || vouching + archive_quorum(set_size) > set_size;
   if (newest->mark <= own.mark && vouches == own.vouches()) return;
-  StoreRegister learned{.copy = newest->mark > own.mark ? *newest : own};
-  learned.copy.may_be_behind = !vouches;
-  take(learned);
+  RegisterCopy learned = newest->mark > own.mark ? *newest : own;
+  learned.may_be_behind = !vouches;
+  replace_with(std::move(learned));
 }
 
-void RegisterKeeper::take(const StoreRegister& sent) {
-  store_.record(sent);
-  for (const RegisterEntry& entry : sent.copy.entries) act_on(entry);
+// Only what differs is recorded.
+void RegisterKeeper::replace_with(RegisterCopy whole) {
+  const auto missed = find_missed_stops(kept().copy, whole);
+  const RegisterEntries entries = std::exchange(whole.entries, {});
+  whole.entries = changes_between(kept().copy.entries, entries);
+  const StoreRegister change{.after = kept().copy.mark, .copy = std::move(whole)};
+  store_.record(change);
+  for (const auto& [id, record] : missed) act_on(id, record);
+  for (const RegisterEntry& entry : change.copy.entries) {
+    if (cluster::is_page_of_successions(entry.key)) act_on(entry);
+  }
+  for (const RegisterEntry& entry : entries) {
+    if (!cluster::is_page_of_successions(entry.key)) act_on(entry);
+  }
 }
 
 void RegisterKeeper::act_on(const RegisterEntry& entry) {
-  if (!entry.value || !entry.key.starts_with(cluster::keys::kSuccessions)) return;
-  const auto record = cluster::parse_record<cluster::SuccessionRecord>(*entry.value);
-  if (!record) return;
-  const GuestId id = cluster::keys::id_at_end_of(entry.key);
-  seal_(id, record->generation + (record->is_live() ? 0 : 1));
+  using namespace cluster;
+  if (entry.value && entry.key.starts_with(keys::kSuccessions)) {
+    if (const auto record = parse_record<SuccessionRecord>(entry.value->view()))
+      act_on(keys::id_at_end_of(entry.key), *record);
+  }
+  if (!entry.value || !is_page_of_successions(entry.key)) return;
+  // This archiver may have been away when those ended. Most keepers had sealed each before it was
+  // packed, so one that is unknown here needs no seal.
+  for (const PastEntry& packed :
+       parse_page(entry.value->view()).value_or(std::vector<PastEntry>())) {
+    const GuestId id{packed.key};
+    if (!store_.catalog().find(id) ||
+        std::ranges::binary_search(kept().copy.entries, keys::succession(id), {},
+                                   &RegisterEntry::key)) {
+      continue;
+    }
+    if (const auto record = unpack_succession(packed)) act_on(id, *record);
+  }
+}
+
+void RegisterKeeper::act_on(GuestId id, const cluster::SuccessionRecord& record) {
+  seal_(id, record.generation + (record.is_live() ? 0 : 1));
   // This archiver may have missed the last generation, and what it has must expire all the same.
   const Succession* known = store_.catalog().find(id);
   const GuestSpec* last = known && !known->runs.empty() ? &known->runs.back().spec : nullptr;
-  if (!known || (last && last->archive.value.generation > record->generation)) return;
-  const GuestId stopped = record->is_live() ? GuestId{} : last ? last->id : record->guest;
+  if (!known || (last && last->archive.value.generation > record.generation)) return;
+  const GuestId stopped = record.is_live() ? GuestId{} : last ? last->id : record.guest;
   if (known->notes.stopped != stopped) store_.record(StopNotice{id, stopped});
 }
 

@@ -3,6 +3,8 @@
 #pragma once
 
 #include "archiver/store/archive_store.h"
+#include "cluster/records/register_records.h"
+#include "protocol/archive/register_patch.h"
 
 namespace tercet::archive {
 
@@ -13,18 +15,24 @@ class RegisterKeeper {
   RegisterKeeper(ArchiveStore& store, Seal seal) : store_(store), seal_(std::move(seal)) {}
 
   const KeptRegister& kept() const { return store_.catalog().kept_register(); }
-  // Send their answers only once the store is durable.
-  ClaimRegister::Answer grant(const ClaimRegister& claim, const SetView& view);
-  StoreRegister::Answer store(const StoreRegister& sent, const SetView& view);
-  // What each of its peers keeps. This one may have lost a promise or a change with its disk.
+  KeptRegister without_entries() const;
+  // Send their answers only once the store is durable. `start` is this archiver's.
+  ReadRegister::Answer read(const RegisterDigests& known, uint64_t start) const;
+  AskForRegister::Answer grant(const AskForRegister& asked, const SetView& view, uint64_t start);
+  OfferRegister::Answer store(const OfferRegister& offer, const SetView& view);
+  // What each of its peers keeps. This one may have lost a promise or a change with its disk. Only
+  // a copy that is newer than its own needs entries.
   void learn(std::vector<KeptRegister> peers, size_t set_size);
 
  private:
-  void take(const StoreRegister& sent);
+  std::optional<RegisterDigests> patch_draft(const OfferRegister& offer);
+  void replace_with(RegisterCopy whole);
   void act_on(const RegisterEntry& entry);
+  void act_on(GuestId id, const cluster::SuccessionRecord& record);
 
   ArchiveStore& store_;
   const Seal seal_;
+  std::optional<RegisterEntries> draft_;  // See OfferRegister.
 };
 
 }  // namespace tercet::archive

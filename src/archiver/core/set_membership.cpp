@@ -84,7 +84,7 @@ void SetMembership::advance() {
   choose_peers();
   if (counts()) return publish(/*counts=*/true);
   for (auto& [id, peer] : peers_) {
-    if (!peer.heard && !peer.greeting) greet(id, peer);
+    if (!peer.heard && !peer.greeting && !peer.reading) greet(id, peer);
   }
   if (!unheard().empty() || !do_peers_fit() || peers_.size() + 1 < archive_quorum(listed_.size))
     return;
@@ -110,11 +110,30 @@ void SetMembership::greet(const std::string& id, Peer& peer) {
 
 void SetMembership::on_answer(Peer& peer, Greeting::Answer answer) {
   note_start(peer, answer.start);
-  peer.heard = std::move(answer.state);
+  read_register(peer, std::move(answer.state));
   for (const ArchiverAddress& named : answer.peers) {
     if (named.id != self_ && !peers_.contains(named.id)) peers_[named.id].address = named.address;
   }
   advance();
+}
+
+void SetMembership::read_register(Peer& peer, PeerState state) {
+  const RegisterCopy& own = store_.catalog().kept_register().copy;
+  if (state.kept_register.copy.mark <= own.mark) {
+    peer.heard = std::move(state);
+    return;
+  }
+  const auto named = std::ranges::find(peers_, &peer, [](auto& each) { return &each.second; });
+  peer.reading = std::make_unique<RegisterReading>(
+      loop_, network_, ArchiverAddress{named->first, peer.address}, peer.start, own.entries,
+      [this, &peer, start = peer.start,
+       state = std::move(state)](std::optional<KeptRegister> kept) mutable {
+        peer.reading.reset();
+        if (!kept || peer.start != start) return retry_->set(loop_.now() + kBetweenGreetings);
+        state.kept_register = std::move(*kept);
+        peer.heard = std::move(state);
+        advance();
+      });
 }
 
 std::optional<Greeting::Answer> SetMembership::on_greeting(const Greeting& greeting) {

@@ -19,7 +19,7 @@
 #pragma once
 
 #include "archiver/store/archive_store.h"
-#include "cluster/archive/archiver_poll.h"
+#include "cluster/archive/register_reading.h"
 
 namespace tercet::archive {
 
@@ -67,6 +67,7 @@ class SetMembership {
     std::set<uint64_t> former_starts;  // A greeting may come late.
     std::optional<PeerState> heard;    // Only until this archiver counts.
     std::unique_ptr<ArchiverPoll> greeting;
+    std::unique_ptr<RegisterReading> reading;  // After its answer, if its register is newer.
   };
 
   bool has_peers_on_disk() const;
@@ -76,6 +77,7 @@ class SetMembership {
   void choose_peers();
   void greet(const std::string& id, Peer& peer);
   void on_answer(Peer& peer, Greeting::Answer answer);
+  void read_register(Peer& peer, PeerState state);
   void note_start(Peer& peer, uint64_t start);
   void publish(bool counts);
 

@@ -237,7 +237,7 @@ struct DeadlineRecord {
 
 struct QuotaRecord : Quota {};
 
-// See controller/state/held_names.h.
+// See controller/past/held_names.h.
 struct HeldNameRecord {
   std::string tenant;
 

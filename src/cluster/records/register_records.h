@@ -34,7 +34,7 @@ struct FinalBackup {
   TERCET_FIELDS(state, generation, successor, has_moved)
 };
 
-// See controller/state/successions.h.
+// See controller/past/successions.h.
 struct SuccessionRecord {
   enum class Stage : uint8_t {
     kLive,

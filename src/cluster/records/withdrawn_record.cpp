@@ -1,6 +1,7 @@
 #include "cluster/records/withdrawn_record.h"
 
 #include <algorithm>
+#include <cstring>
 #include <set>
 #include <utility>
 
@@ -36,6 +37,29 @@ void WithdrawnRecord::merge(const WithdrawnRecord& other) {
         ++(each.is_withdrawn ? withdrawn : others) <= kMostOfEachKind)
       settings.push_back(each);
   }
+}
+
+std::optional<Bytes> WithdrawnRecord::as_prints() const {
+  if (token != LastToken{}) return std::nullopt;
+  Bytes prints;
+  for (const auto& [version, is_withdrawn, print] : settings) {
+    if (version != 0 || is_withdrawn) return std::nullopt;
+    const size_t end = prints.size();
+    prints.resize(end + sizeof(print.slot) + sizeof(print.value));
+    std::memcpy(&prints[end], &print.slot, sizeof(print.slot));
+    std::memcpy(&prints[end + sizeof(print.slot)], &print.value, sizeof(print.value));
+  }
+  return prints;
+}
+
+WithdrawnRecord WithdrawnRecord::from_prints(ByteView prints) {
+  WithdrawnRecord record;
+  for (SettingPrint print; prints.size() >= sizeof(print.slot) + sizeof(print.value);) {
+    std::memcpy(&print.slot, take_prefix(prints, sizeof(print.slot)).data(), sizeof(print.slot));
+    std::memcpy(&print.value, take_prefix(prints, sizeof(print.value)).data(), sizeof(print.value));
+    record.settings.push_back({.print = print});
+  }
+  return record;
 }
 
 }  // namespace tercet::cluster

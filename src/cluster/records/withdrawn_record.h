@@ -1,12 +1,14 @@
-// What a key under keys::kWithdrawn holds, encoded. See controller/state/withdrawals.h.
+// What a key under keys::kWithdrawn holds, encoded. See controller/past/withdrawals.h.
 //
 // Under an old copy of etcd it may be changed before the node that knows better is back. So each
 // part has its own version, and two copies merge to the same record in either order.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "common/base/bytes.h"
 #include "common/base/fields.h"
 #include "common/base/ids.h"
 
@@ -52,6 +54,9 @@ struct WithdrawnRecord {
   bool is_full() const;
   uint64_t newest_version() const;
   void merge(const WithdrawnRecord& other);
+  // A shorter form, if it only has what a guest had when it was stopped.
+  std::optional<Bytes> as_prints() const;
+  static WithdrawnRecord from_prints(ByteView prints);
 
   TERCET_FIELDS(settings, token)
 };

@@ -162,7 +162,7 @@ void ArchiveRestorer::carry_on(Job& job) {
     }
   } else if ((listed ? listed->id() : GuestId{}) != job.record->original) {
     return end(job, was_stopped_meanwhile(job.order.name));
-  } else if (const auto* record = parts_.successions.find(job.record->succession);
+  } else if (const auto record = parts_.successions.find(job.record->succession);
              record && record->generation >= job.record->generation) {
     return end(job, was_overtaken(job.order.name));  // Its record is from an old copy of etcd.
   }

@@ -11,6 +11,8 @@
 #include "controller/commands/format_raiser.h"
 #include "controller/commands/stopper.h"
 #include "controller/modules/module_store.h"
+#include "controller/past/held_names.h"
+#include "controller/past/withdrawals.h"
 #include "controller/policy/health.h"
 #include "controller/reconcile/defragmenter.h"
 #include "controller/reconcile/standby_keeper.h"
@@ -19,9 +21,7 @@
 #include "controller/recovery/rebuilder.h"
 #include "controller/state/action_log.h"
 #include "controller/state/failure_detector.h"
-#include "controller/state/held_names.h"
 #include "controller/state/slip_shares.h"
-#include "controller/state/withdrawals.h"
 
 namespace tercet::controller {
 

@@ -2,8 +2,8 @@
 // its shards would be sent its customers' requests.
 #pragma once
 
+#include "controller/past/held_names.h"
 #include "controller/state/cluster_state.h"
-#include "controller/state/held_names.h"
 #include "controller/state/requests.h"
 
 namespace tercet::controller {

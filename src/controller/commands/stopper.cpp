@@ -52,7 +52,7 @@ void Stopper::hold_again(const Guest& guest, Held how) {
 bool Stopper::is_archived(GuestId succession, GuestId guest) const {
   if (const auto held = held_.find(guest); held != held_.end())
     return held->second == Held::kArchived;
-  const Successions::Record* record = parts_.successions.find(succession);
+  const auto record = parts_.successions.find(succession);
   return record && record->last_whole == guest;
 }
 

@@ -21,11 +21,11 @@
 #include "common/runtime/lifetime.h"
 #include "controller/commands/archive_wait.h"
 #include "controller/commands/stop_terms.h"
+#include "controller/past/held_names.h"
+#include "controller/past/successions.h"
 #include "controller/reconcile/gateway_reconciler.h"
 #include "controller/state/action_log.h"
-#include "controller/state/held_names.h"
 #include "controller/state/slip_shares.h"
-#include "controller/state/successions.h"
 
 namespace tercet::controller {
 

@@ -113,7 +113,7 @@ Outcome<> SuccessionReplay::check_knows_every_namesake(const Listings& answers) 
 // Its gateway may have begun to serve just before the stop, but then most of its set would have it.
 bool SuccessionReplay::never_served(const archive::SuccessionSummary& summary,
                                     const ArchiverAddress& holder, const Listings& answers) const {
-  const Successions::Record* record = successions_.find(summary.succession);
+  const auto record = successions_.find(summary.succession);
   if (!record || record->generation > 0 || !record->was_starting) return false;
   const auto is_replayable = [&](const archive::SuccessionSummary& each) {
     return each.succession == summary.succession && each.replayable && !each.is_copy;
@@ -136,8 +136,8 @@ Outcome<> SuccessionReplay::choose_succession(const Listings& answers) {
   // no number for one that a leader of format 5 started, however recently.
   const auto rank = [&](const archive::SuccessionSummary& own,
                         const archive::SuccessionSummary& rival) {
-    const Successions::Record* record = successions_.find(own.succession);
-    const Successions::Record* rivals = successions_.find(rival.succession);
+    const auto record = successions_.find(own.succession);
+    const auto rivals = successions_.find(rival.succession);
     const bool is_in_order = record && !record->name.empty() && (!rivals || rivals->number > 0);
     return std::tuple(is_in_order ? record->number : 0, own.born, own.replayable);
   };

@@ -5,9 +5,9 @@
 #pragma once
 
 #include "controller/commands/archive_head.h"
+#include "controller/past/successions.h"
 #include "controller/recovery/restore_verdict.h"
 #include "controller/state/archiver_sets.h"
-#include "controller/state/successions.h"
 
 namespace tercet::controller {
 

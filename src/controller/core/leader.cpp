@@ -26,6 +26,8 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
               .on_deposed = [this] { deposed_ = true; }}),
       actions_(context, mirror, chain_),
       state_(context, mirror, chain_),
+      register_(context, mirror, start.pages, chain_),
+      past_(context, register_, start.past_limits),
       replicator_(context, {mirror, chain_, state_, archivers_, register_,
                             std::bind_front(&Format5Records::was_read, &format5_),
                             start.expects_archivers, start.trusts_etcd}),
@@ -37,7 +39,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       gateways_(context, state_, health_, detector, repairs_),
       modules_(context, detector, state_),
       quotas_(context, state_, register_),
-      names_(context, state_, register_),
+      names_(context, state_, register_, past_),
       quarantine_(context, {mirror, chain_, state_, health_, names_, actions_}),
       damaged_(mirror),
       shares_(context, mirror, chain_, state_, quotas_),
@@ -174,7 +176,7 @@ void Leader::tick() {
     defragmenter_.tick();
     standbys_.tick();
     modules_.tick();
-    if (is_open) names_.tick();
+    if (is_open) tick_past();
     shares_.tick();
     timing_.tick();
     sweeper_.tick();
@@ -200,6 +202,7 @@ void Leader::tick() {
 // It does not wait for the nodes to be heard, so that the claim is made by then.
 void Leader::tick_register(RealTime now) {
   if (deposed_) return;
+  register_.load_pages();
   format5_.tick();
   replicator_.advance();
   successions_.tick();
@@ -208,7 +211,15 @@ void Leader::tick_register(RealTime now) {
   chain_.note_register_is_claimed();
 }
 
+void Leader::tick_past() {
+  names_.tick();
+  withdrawals_.pack();
+  successions_.pack();
+  past_.tick();
+}
+
 void Leader::follow_register(const std::string& key) {
+  past_.follow(key);
   successions_.follow(key);
   withdrawals_.follow(key);
   names_.follow(key);

@@ -26,10 +26,12 @@ namespace tercet::controller {
 
 class Leader {
  public:
-  // See RegisterReplicator::Parts.
+  // See RegisterReplicator::Parts for the first two.
   struct Start {
     bool expects_archivers;
     bool trusts_etcd;
+    const PastMirror& pages;
+    PastLimits past_limits;
   };
 
   // The election wrote `pulse` at revision `term`.
@@ -53,6 +55,7 @@ class Leader {
   void tick();
   // With each batch of changes that the mirror has taken.
   void follow(const std::vector<Store::Item>& changes);
+  void follow_page(const Store::Item& item) { register_.follow_page(item); }
 
   const StatusReporter& reporter() const { return reporter_; }
   const ActionLog& actions() const { return actions_; }
@@ -85,6 +88,7 @@ class Leader {
   void tell_gateways(const cluster::News& news);
   void follow_register(const std::string& key);
   void tick_register(RealTime now);
+  void tick_past();
   bool has_heard_everybody() const;
   bool decides() const;
 
@@ -106,10 +110,11 @@ class Leader {
   ActionLog actions_;
   ClusterState state_;
   ArchiverSets archivers_{context_, mirror_, state_};
-  Register register_{context_, mirror_, chain_};
+  Register register_;
+  Past past_;
   RegisterReplicator replicator_;
-  Successions successions_{context_, state_, register_, replicator_};
-  Withdrawals withdrawals_{context_, mirror_, state_, register_};
+  Successions successions_{context_, state_, register_, replicator_, past_};
+  Withdrawals withdrawals_{context_, mirror_, state_, register_, past_};
   Format5Records format5_{context_, {mirror_, chain_, state_, archivers_, register_, successions_}};
   Health health_;
   RepairQueue repairs_;

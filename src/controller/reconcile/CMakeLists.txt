@@ -1,1 +1,1 @@
-tercet_library(tercet::controller::state)
+tercet_library(tercet::controller::past)

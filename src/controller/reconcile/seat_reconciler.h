@@ -6,13 +6,13 @@
 #include <string>
 #include <vector>
 
+#include "controller/past/successions.h"
 #include "controller/policy/preemption.h"
 #include "controller/policy/repair_queue.h"
 #include "controller/policy/replacement_policy.h"
 #include "controller/reconcile/defragmenter.h"
 #include "controller/reconcile/standby_keeper.h"
 #include "controller/state/cluster_state.h"
-#include "controller/state/successions.h"
 
 namespace tercet::controller {
 

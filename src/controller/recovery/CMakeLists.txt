@@ -1,1 +1,1 @@
-tercet_library(tercet::controller::modules)
+tercet_library(tercet::controller::modules tercet::controller::past)

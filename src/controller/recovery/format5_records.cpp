@@ -33,8 +33,8 @@ void Format5Records::follow(const Store::Item& item) {
 }
 
 void Format5Records::tick() {
-  if (std::exchange(has_news_, false)) read_etcd();
-  ask_archivers();
+  if (has_news_) read_etcd();
+  if (parts_.records.is_whole()) ask_archivers();
   if (parts_.records.label().is_kept && !std::exchange(are_deleted_, true)) delete_from_etcd();
 }
 
@@ -43,13 +43,14 @@ void Format5Records::tick() {
 // A leader of the last release may have started and stopped guests, and has told the register
 // nothing.
 void Format5Records::read_etcd() {
-  if (parts_.records.label().term > 0) return;
+  has_news_ = !parts_.records.is_whole();
+  if (has_news_ || parts_.records.label().term > 0) return;
   is_reading_ = true;
   Successions& successions = parts_.successions;
   const auto read_listed = [&](const GuestSpec& spec, uint64_t forced_recoveries) {
     const auto stop =
         context_.read<StoppedRecord>(parts_.mirror.get(stop_key(spec.tenant, spec.id))).if_sound();
-    const SuccessionRecord* record = successions.find(succession_of(spec));
+    const auto record = successions.find(succession_of(spec));
     const bool is_stopped = stop && stop->forced_recoveries >= forced_recoveries;
     if (record && record->guest == spec.id && record->is_live() != is_stopped) return;
     parts_.records.begin_step();
@@ -211,7 +212,7 @@ void Format5Records::write_stop(const GuestRecord& guest) {
   const std::vector<Store::Item> earlier = parts_.mirror.under(kStopped + spec.tenant + "/");
   if (earlier.size() >= Successions::kMostEnded)
     parts_.chain.amend({{std::ranges::min(earlier, {}, &Store::Item::modified).key, std::nullopt}});
-  const SuccessionRecord* record = parts_.successions.find(succession_of(spec));
+  const auto record = parts_.successions.find(succession_of(spec));
   const StoppedRecord stop{guest.lineage.forced_recoveries, record && record->was_starting};
   const std::string key = stop_key(spec.tenant, spec.id);
   parts_.chain.amend({{key, with_next_version(parts_.mirror.get(key).value, print_record(stop))}});

@@ -5,7 +5,7 @@
 // the next leader may be of the last release. After that it deletes them.
 #pragma once
 
-#include "controller/state/successions.h"
+#include "controller/past/successions.h"
 
 namespace tercet::controller {
 

@@ -15,7 +15,7 @@
 #include <string>
 
 #include "controller/modules/module_store.h"
-#include "controller/state/successions.h"
+#include "controller/past/successions.h"
 
 namespace tercet::controller {
 

@@ -11,9 +11,9 @@
 
 #include <string>
 
+#include "controller/past/held_names.h"
 #include "controller/state/action_log.h"
 #include "controller/state/cluster_state.h"
-#include "controller/state/held_names.h"
 
 namespace tercet::controller {
 

@@ -14,11 +14,11 @@
 #include <set>
 
 #include "controller/modules/module_retriever.h"
+#include "controller/past/successions.h"
 #include "controller/policy/evidence.h"
 #include "controller/recovery/kept_replicas.h"
 #include "controller/recovery/testimony.h"
 #include "controller/state/action_log.h"
-#include "controller/state/successions.h"
 
 namespace tercet::controller {
 

@@ -6,7 +6,7 @@
 
 #pragma once
 
-#include "controller/state/successions.h"
+#include "controller/past/successions.h"
 
 namespace tercet::controller {
 

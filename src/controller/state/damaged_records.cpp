@@ -1,7 +1,6 @@
 #include "controller/state/damaged_records.h"
 
-#include "cluster/records/keys.h"
-#include "cluster/records/register_records.h"
+#include "cluster/records/past_page.h"
 #include "cluster/records/withdrawn_record.h"
 #include "common/base/codec.h"
 
@@ -61,6 +60,7 @@ const RecordKind* record_kind_of(const std::string& key) {
 }  // namespace
 
 bool is_sound_record(const std::string& key, ByteView value) {
+  if (key.starts_with(keys::kPages)) return parse_page(value).has_value();
   const RecordKind* kind = record_kind_of(key);
   return !kind || kind->check(value);
 }

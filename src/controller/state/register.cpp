@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "cluster/records/keys.h"
+#include "cluster/records/past_page.h"
 #include "common/base/check.h"
 #include "common/base/hash.h"
 
@@ -11,8 +11,18 @@ namespace {
 
 using namespace cluster;
 
-// An archiver that is further behind gets the whole.
+// The copy of an archiver that is further behind is compared with this one.
 constexpr size_t kMostRememberedChanges = 1024;
+// About one transaction.
+constexpr size_t kWritesInBacklog = 128;
+
+std::optional<SharedBytes> to_shared(const std::optional<Bytes>& value) {
+  return value ? std::optional(SharedBytes(*value)) : std::nullopt;
+}
+
+std::optional<Bytes> to_owned(const std::optional<SharedBytes>& value) {
+  return value ? std::optional(Bytes(value->view())) : std::nullopt;
+}
 
 archive::RegisterCopy empty_copy_of(const RegisterRecord& label, Store::Revision revision) {
   return {{label.term, revision}, label.keepers, label.origins};
@@ -25,23 +35,45 @@ Bytes revocation_under(ByteView seal_key) {
 }
 
 bool Register::covers(const std::string& key) {
-  return std::ranges::any_of(keys::kInRegister,
+  return key.starts_with(keys::kPages) ||
+         std::ranges::any_of(keys::kInRegister,
                              [&](const std::string& prefix) { return key.starts_with(prefix); });
 }
 
-Register::Register(const Context& context, const Mirror& mirror, CommitChain& chain)
-    : context_(context), chain_(chain), changes_after_(chain.revision()) {
+Register::Register(const Context& context, const Mirror& mirror, const PastMirror& past,
+                   CommitChain& chain)
+    : context_(context),
+      past_(past),
+      chain_(chain),
+      is_whole_(!past.exists()),
+      changes_after_(chain.revision()) {
   for (const std::string& prefix : keys::kInRegister) {
-    for (Store::Item& item : mirror.under(prefix)) entries_[item.key] = std::move(*item.value);
+    for (Store::Item& item : mirror.under(prefix))
+      set(item.key, SharedBytes(std::move(*item.value)));
   }
   const Store::Item label = mirror.get(keys::kRegister);
   label_ = context.read<RegisterRecord>(label).if_sound().value_or(RegisterRecord{});
   committed_ = empty_copy_of(label_, label.modified);
 }
 
-Store::Item Register::get(const std::string& key) const {
+void Register::load_pages() {
+  if (is_whole_ || !past_.is_current()) return;
+  for (const auto& [key, page] : past_.pages()) {
+    set(key, page);
+    on_taken_(key);
+  }
+  is_whole_ = true;
+}
+
+Register::Value Register::value_of(const std::string& key) const {
   const auto found = entries_.find(key);
-  return found == entries_.end() ? Store::Item{key} : Store::Item{key, found->second};
+  return found == entries_.end() ? Value() : found->second;
+}
+
+Store::Item Register::get(const std::string& key) const { return {key, to_owned(value_of(key))}; }
+
+SharedBytes Register::page(const std::string& key) const {
+  return value_of(key).value_or(SharedBytes());
 }
 
 std::ranges::subrange<Register::Entries::const_iterator> Register::under(
@@ -49,28 +81,44 @@ std::ranges::subrange<Register::Entries::const_iterator> Register::under(
   return {entries_.lower_bound(prefix), entries_.lower_bound(prefix + '\x7f')};
 }
 
-size_t Register::bytes() const {
-  size_t total = 0;
-  for (const auto& [key, value] : entries_) total += key.size() + value.size();
-  return total;
+void Register::set(const std::string& key, const Value& value) {
+  const auto weight = [&](const Value& of) {
+    return of && !key.starts_with(keys::kPages) ? key.size() + of->size() : 0;
+  };
+  bytes_outside_pages_ = bytes_outside_pages_ + weight(value) - weight(value_of(key));
+  entries_.erase(key);
+  if (value) entries_.emplace(key, *value);
+}
+
+std::vector<Store::Write> Register::change(const std::string& key, const Value& value) {
+  TERCET_CHECK(covers(key));
+  uncommitted_.try_emplace(key, value_of(key));
+  set(key, value);
+  std::vector<Store::Write> writes{{key, to_owned(value)}};
+  if (key.starts_with(keys::kPages)) {
+    TERCET_CHECK(is_whole_);
+    writes.push_back({keys::kPastMark, "{}"});
+    writes.push_back({keys::kMarkInPast, "{}"});
+  }
+  if (is_own_label_) writes.push_back({keys::kRegister, print_record(label_)});
+  return writes;
 }
 
 void Register::put(const std::string& key, const std::optional<Bytes>& value) {
-  TERCET_CHECK(covers(key));
-  uncommitted_.try_emplace(key, get(key).value);
-  entries_.erase(key);
-  if (value) entries_.emplace(key, *value);
-  std::vector<Store::Write> writes{{key, value}};
-  if (is_own_label_) writes.push_back({keys::kRegister, print_record(label_)});
-  chain_.amend(std::move(writes));
+  chain_.amend(change(key, to_shared(value)));
 }
 
 void Register::take(const std::string& key, const std::optional<Bytes>& value) {
-  if (get(key).value == value) return;
-  begin_step();
-  put(key, value);
+  take_shared(key, to_shared(value));
+}
+
+void Register::take_shared(const std::string& key, const Value& value) {
+  if (value_of(key) == value) return;
+  chain_.append(change(key, value));
   on_taken_(key);
 }
+
+bool Register::has_backlog() const { return uncommitted_.size() >= kWritesInBacklog; }
 
 // Before the claim, nodes of format 5 may still write back what etcd has lost.
 void Register::follow(const Store::Item& item) {
@@ -87,9 +135,12 @@ void Register::follow(const Store::Item& item) {
     begin_step();
     return put(item.key, get(item.key).value);
   }
-  entries_.erase(item.key);
-  if (item.value) entries_.emplace(item.key, *item.value);
+  set(item.key, to_shared(item.value));
   on_taken_(item.key);
+}
+
+void Register::follow_page(const Store::Item& item) {
+  if (is_own_label_) follow(item);
 }
 
 void Register::on_commit(const std::vector<Store::Write>& writes, Store::Revision revision) {
@@ -97,8 +148,8 @@ void Register::on_commit(const std::vector<Store::Write>& writes, Store::Revisio
     if (key == keys::kRegister)
       committed_ = empty_copy_of(parse_record<RegisterRecord>(*value).value(), revision);
     if (!covers(key)) continue;
-    uncommitted_[key] = value;
-    if (value == get(key).value) uncommitted_.erase(key);
+    uncommitted_[key] = to_shared(value);
+    if (uncommitted_.at(key) == value_of(key)) uncommitted_.erase(key);
     changes_.emplace_back(revision, key);
   }
   for (; changes_.size() > kMostRememberedChanges; changes_.pop_front())
@@ -113,15 +164,16 @@ archive::RegisterCopy Register::whole() const {
 
 // The label comes last. If this leader dies before it, the next chooses the same way.
 void Register::adopt(const archive::RegisterCopy& chosen, uint64_t term) {
+  TERCET_CHECK(is_whole_);
   is_own_label_ = false;
-  std::set<std::string> dropped;
-  for (const auto& [key, value] : entries_) dropped.insert(key);
-  for (const auto& [key, value] : chosen.entries) {
-    if (!covers(key)) continue;
-    dropped.erase(key);
-    take(key, value);
+  archive::RegisterEntries changes = archive::changes_between(whole().entries, chosen.entries);
+  // Nodes learn of a revocation only from etcd, and the rest may take seconds to write.
+  std::ranges::stable_partition(changes, [](const archive::RegisterEntry& change) {
+    return change.key.starts_with(keys::kRevoked);
+  });
+  for (const auto& [key, value] : changes) {
+    if (covers(key)) take_shared(key, value);
   }
-  for (const std::string& key : dropped) take(key, std::nullopt);
   label_ = {term, chosen.keepers, chosen.origins, label_.is_kept};
   is_own_label_ = true;
   write_label();
@@ -133,24 +185,43 @@ void Register::note_is_kept() {
 
 void Register::write_label() { chain_.append({{keys::kRegister, print_record(label_)}}); }
 
-archive::StoreRegister Register::changes_since(std::optional<archive::RegisterMark> stored) const {
-  archive::StoreRegister message{.copy = committed_};
-  std::set<std::string> keys;
+Register::Value Register::committed_value_of(const std::string& key) const {
+  const auto waiting = uncommitted_.find(key);
+  return waiting == uncommitted_.end() ? value_of(key) : waiting->second;
+}
+
+archive::RegisterEntries Register::committed_entries() const {
+  archive::RegisterEntries entries;
+  for (const auto& [key, value] : entries_) {
+    if (!uncommitted_.contains(key)) entries.push_back({key, value});
+  }
+  const auto settled = std::ssize(entries);
+  for (const auto& [key, value] : uncommitted_) {
+    if (value) entries.push_back({key, value});
+  }
+  std::ranges::inplace_merge(entries, entries.begin() + settled, {}, &archive::RegisterEntry::key);
+  return entries;
+}
+
+archive::OfferRegister Register::offer_for(
+    std::optional<archive::RegisterMark> stored,
+    const std::optional<archive::RegisterDigests>& draft) const {
+  archive::OfferRegister offer{{.copy = committed_}};
   if (stored && stored->term == mark().term && stored->revision >= changes_after_) {
-    message.after = stored;
-    for (const auto& [revision, key] : changes_) {
-      if (revision > stored->revision) keys.insert(key);
+    std::set<std::string> keys;
+    for (const auto& [revision, key] : changes_ | std::views::reverse) {
+      if (revision <= stored->revision) break;
+      keys.insert(key);
     }
-  } else {
-    for (const auto& [key, value] : entries_) keys.insert(keys.end(), key);
-    for (const auto& [key, value] : uncommitted_) keys.insert(key);
+    offer.sent.after = stored;
+    for (const std::string& key : keys)
+      offer.sent.copy.entries.push_back({key, committed_value_of(key)});
+    return offer;
   }
-  for (const std::string& key : keys) {
-    const auto waiting = uncommitted_.find(key);
-    message.copy.entries.push_back(
-        {key, waiting == uncommitted_.end() ? get(key).value : waiting->second});
-  }
-  return message;
+  const archive::RegisterEntries entries = committed_entries();
+  offer.whole = archive::digests_of(entries, draft ? draft->seed : mark().revision);
+  if (draft) offer.patch = archive::patch_for(*draft, entries, offer.whole);
+  return offer;
 }
 
 std::optional<archive::RegisterMark> Register::mark_of(const std::string& key) const {

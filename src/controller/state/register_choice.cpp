@@ -1,11 +1,10 @@
 #include "controller/state/register_choice.h"
 
 #include <algorithm>
-#include <map>
 
-#include "cluster/records/keys.h"
-#include "cluster/records/register_records.h"
+#include "cluster/records/past_page.h"
 #include "controller/state/damaged_records.h"
+#include "protocol/archive/register_patch.h"
 
 namespace tercet::controller {
 namespace {
@@ -14,16 +13,39 @@ using archive::RegisterCopy;
 using archive::RegisterEntry;
 
 void fill_gaps(RegisterCopy& copy, const RegisterCopy& other) {
-  std::map<std::string, RegisterEntry> all;
-  for (RegisterEntry& entry : copy.entries) all[entry.key] = std::move(entry);
-  for (const RegisterEntry& entry : other.entries) {
-    const auto [own, is_new] = all.try_emplace(entry.key, entry);
-    if (!is_new && own->second.value != entry.value &&
-        !is_sound_record(entry.key, *own->second.value))
-      own->second = entry;
+  std::vector<RegisterEntry>& entries = copy.entries;
+  const auto own_count = std::ssize(entries);
+  for (const RegisterEntry& entry : archive::changes_between(entries, other.entries)) {
+    if (!entry.value) continue;
+    const auto own_end = entries.begin() + own_count;
+    const auto own =
+        std::ranges::lower_bound(entries.begin(), own_end, entry.key, {}, &RegisterEntry::key);
+    if (own == own_end || own->key != entry.key) {
+      entries.push_back(entry);
+    } else if (!is_sound_record(entry.key, own->value->view())) {
+      *own = entry;
+    }
   }
-  copy.entries.clear();
-  for (auto& [key, entry] : all) copy.entries.push_back(std::move(entry));
+  std::ranges::inplace_merge(entries, entries.begin() + own_count, {}, &RegisterEntry::key);
+}
+
+// The file may have been used, so neither it nor the archive is known to lack nothing.
+bool void_final_backup(cluster::SuccessionRecord& record) {
+  if (!record.final_backup || !record.final_backup->successor.empty()) return false;
+  record.final_backup->state.clear();
+  record.final_backup->has_moved = true;
+  return true;
+}
+
+void void_final_backups_in(SharedBytes& page) {
+  auto entries = cluster::parse_page(page.view());
+  if (!entries) return;
+  for (cluster::PastEntry& entry : *entries) {
+    auto record = cluster::unpack_succession(entry);
+    if (record && void_final_backup(*record))
+      entry = cluster::pack_succession(GuestId{entry.key}, std::move(*record));
+  }
+  page = SharedBytes(cluster::print_page(*entries));
 }
 
 }  // namespace
@@ -70,14 +92,11 @@ bool is_vouched_for(const RegisterCopy& chosen, const std::string& keepers,
 void void_grants(RegisterCopy& copy) {
   using namespace cluster;
   for (auto& [key, value] : copy.entries) {
-    if (key.starts_with(keys::kTenants)) value = print_record(TenantRecord{});
+    if (key.starts_with(keys::kTenants)) value = SharedBytes(print_record(TenantRecord{}));
+    if (is_page_of_successions(key)) void_final_backups_in(*value);
     if (!key.starts_with(keys::kSuccessions)) continue;
-    auto record = parse_record<SuccessionRecord>(*value);
-    if (!record || !record->final_backup || !record->final_backup->successor.empty()) continue;
-    // The file may have been used, so neither it nor the archive is known to lack nothing.
-    record->final_backup->state.clear();
-    record->final_backup->has_moved = true;
-    value = print_record(*record);
+    auto record = parse_record<SuccessionRecord>(value->view());
+    if (record && void_final_backup(*record)) value = SharedBytes(print_record(*record));
   }
 }
 

@@ -63,6 +63,7 @@ void RegisterReplicator::ask(const ArchiverAddress& archiver, const Question& qu
     peer.was_silent = answers.empty();
     if (peer.was_silent) {
       peer.ask_at = context_.loop.now() + timings::kEtcdRetry;
+      peer.draft.reset();
       return;
     }
     peer.view = answers.front().second.view;
@@ -80,6 +81,8 @@ void RegisterReplicator::begin_claim(uint64_t above) {
   claimed_sets_.clear();
   for (auto& [archiver, peer] : peers_) {
     peer.poll.reset();
+    peer.reading.reset();
+    peer.draft.reset();
     peer.granted.reset();
     peer.stored.reset();
   }
@@ -88,14 +91,45 @@ void RegisterReplicator::begin_claim(uint64_t above) {
 void RegisterReplicator::claim(const ArchiverAddress& archiver) {
   const Peer& asked = peers_.at(archiver);
   const std::string site = cluster::site_id(parts_.mirror);
-  if (asked.poll || asked.granted || context_.loop.now() < asked.ask_at || site.empty()) return;
-  ask(archiver, archive::ClaimRegister{site, term_},
-      [this](Peer& peer, archive::ClaimRegister::Answer answer) {
-        has_met_register_ |= answer.kept.copy.exists();
-        if (!answer.is_granted || (term_ == 0 && answer.kept.promised > 0))
-          return begin_claim(answer.kept.promised);
-        peer.granted = std::move(answer.kept.copy);
+  if (asked.poll || asked.reading || asked.granted || context_.loop.now() < asked.ask_at ||
+      site.empty() || !parts_.records.is_whole()) {
+    return;
+  }
+  archive::RegisterEntries known;
+  if (term_ > 0) known = parts_.records.whole().entries;
+  const archive::AskForRegister question{{site, term_},
+                                         archive::digests_of(known, parts_.chain.revision())};
+  ask(archiver, question,
+      [this, archiver, known = std::move(known)](Peer&, archive::AskForRegister::Answer answer) {
+        const archive::KeptRegister& kept = answer.first.kept;
+        has_met_register_ |= kept.copy.exists();
+        if (!answer.is_granted || (term_ == 0 && kept.promised > 0))
+          return begin_claim(kept.promised);
+        take_grant(archiver, std::move(answer.first), known);
       });
+}
+
+// While it keeps its promise and its start, an archiver's copy stays what it was at the grant.
+void RegisterReplicator::take_grant(const ArchiverAddress& archiver,
+                                    archive::ReadRegister::Answer first,
+                                    archive::RegisterEntries known) {
+  Peer& peer = peers_.at(archiver);
+  const bool is_last = first.patch.is_last;
+  archive::apply_patch(std::move(first.patch), known);
+  if (is_last) {
+    peer.granted = std::move(first.kept.copy);
+    peer.granted->entries = std::move(known);
+    return;
+  }
+  const auto on_read = [this, &peer](std::optional<archive::KeptRegister> kept) {
+    peer.reading.reset();
+    if (!kept) return;
+    if (kept->promised > term_) return begin_claim(kept->promised);
+    peer.granted = std::move(kept->copy);
+    advance();
+  };
+  peer.reading = std::make_unique<archive::RegisterReading>(
+      context_.loop, context_.network, archiver, first.start, std::move(known), on_read);
 }
 
 bool RegisterReplicator::are_most(const ArchiverSets::Set& set,
@@ -186,11 +220,13 @@ void RegisterReplicator::weigh_grants() {
         "no archiver has the register whole, so tenants' tokens are void: `tercet token` gives new "
         "ones");
     void_grants(chosen);
+    chosen.origins.push_back(to_hex(context_.loop.random_bytes(8)));
   }
   // Under other credentials the same id is another node.
   std::erase_if(chosen.entries, [&](const archive::RegisterEntry& entry) {
     return entry.key.starts_with(cluster::keys::kRevoked) && !parts_.records.get(entry.key).value &&
-           entry.value != "{}" && entry.value != revocation_under(context_.seal_key);
+           entry.value->view() != "{}" &&
+           entry.value->view() != revocation_under(context_.seal_key);
   });
   if (chosen.mark > parts_.records.mark()) {
     TERCET_PROBE("controller: etcd was behind the register");
@@ -201,7 +237,10 @@ void RegisterReplicator::weigh_grants() {
   parts_.records.adopt(chosen, term_);
   for (const auto& [name, each] : granted) {
     claimed_sets_.insert(name);
-    for (const ArchiverAddress& member : sets_.at(name).members) peers_.at(member).granted.reset();
+    for (const ArchiverAddress& member : sets_.at(name).members) {
+      peers_.at(member).granted.reset();
+      peers_.at(member).reading.reset();
+    }
   }
 }
 
@@ -213,13 +252,14 @@ void RegisterReplicator::send_changes(const ArchiverAddress& archiver) {
       (known.stored == parts_.records.mark() && known.view.counts())) {
     return;
   }
-  archive::StoreRegister changes = parts_.records.changes_since(known.stored);
-  changes.site = cluster::site_id(parts_.mirror);
-  ask(archiver, changes,
-      [this, sent = changes.copy.mark](Peer& peer, archive::StoreRegister::Answer answer) {
+  archive::OfferRegister offer = parts_.records.offer_for(known.stored, known.draft);
+  offer.sent.site = cluster::site_id(parts_.mirror);
+  ask(archiver, offer,
+      [this, sent = offer.sent.copy.mark](Peer& peer, archive::OfferRegister::Answer answer) {
         if (answer.promised > term_) return begin_claim(answer.promised);
-        peer.stored = answer.mark == sent ? std::optional(sent) : std::nullopt;
-        if (!peer.stored) peer.ask_at = context_.loop.now() + timings::kEtcdRetry;
+        peer.draft = std::move(answer.draft);
+        peer.stored = answer.mark == sent && !peer.draft ? std::optional(sent) : std::nullopt;
+        if (!peer.stored && !peer.draft) peer.ask_at = context_.loop.now() + timings::kEtcdRetry;
       });
 }
 
@@ -301,6 +341,8 @@ bool RegisterReplicator::is_without_archivers() const {
 std::string RegisterReplicator::explain_wait() const {
   const std::string& named = parts_.records.label().keepers;
   const std::string& keepers = awaited_keepers_.empty() ? named : awaited_keepers_;
+  if (!claimed_sets_.empty() && !parts_.records.has_committed_label())
+    return "the leader is still bringing etcd up to date from the archivers' register";
   if (sets_.empty()) {
     return "this etcd is new, and only archivers can tell whether it replaces a lost one. Start "
            "them, or give the controllers --no-archive if the cluster is to have none";
@@ -313,6 +355,8 @@ std::string RegisterReplicator::explain_wait() const {
 }
 
 Outcome<> RegisterReplicator::check_open() const {
+  if (!parts_.records.is_whole())
+    return refuse(Refusal::Kind::kNotYet, "the leader is still reading the register from etcd");
   if (is_claimed_ || is_without_archivers()) return {};
   return refuse(Refusal::Kind::kNotYet, "{}", explain_wait());
 }

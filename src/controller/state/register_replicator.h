@@ -12,6 +12,7 @@
 
 #include <list>
 
+#include "cluster/archive/register_reading.h"
 #include "controller/state/archiver_sets.h"
 #include "controller/state/register.h"
 
@@ -63,11 +64,13 @@ class RegisterReplicator {
   struct Peer {
     Store::Revision registered = 0;
     std::unique_ptr<archive::ArchiverPoll> poll;
+    std::unique_ptr<archive::RegisterReading> reading;  // The rest of what it has granted.
     RealTime ask_at;
     std::optional<archive::RegisterCopy> granted;  // Until its set has been claimed.
     bool was_silent = false;
     archive::SetView view;  // That came with its last answer.
     std::optional<archive::RegisterMark> stored;
+    std::optional<archive::RegisterDigests> draft;  // See OfferRegister.
   };
   struct Waiter {
     archive::RegisterMark mark;
@@ -79,6 +82,8 @@ class RegisterReplicator {
   void follow_archivers();
   void begin_claim(uint64_t above);
   void claim(const ArchiverAddress& archiver);
+  void take_grant(const ArchiverAddress& archiver, archive::ReadRegister::Answer first,
+                  archive::RegisterEntries known);
   template <class Question>
   void ask(const ArchiverAddress& archiver, const Question& question,
            std::function<void(Peer&, typename Question::Answer)> take);

@@ -5,6 +5,7 @@
 
 #include "platform/etcd/hedged_call.h"
 #include "platform/etcd/messages.h"
+#include "platform/etcd/range_cursor.h"
 #include "platform/etcd/watches.h"
 #include "platform/os/address.h"
 
@@ -54,6 +55,7 @@ class EtcdStore final : public Store {
     size_t tries_left;
     size_t page_size;
     Listing listing;  // The first page fixes its revision, and the others are read as of that.
+    RangeCursor cursor{prefix};
   };
 
   // A node that has never been answered does not hedge: when a whole fleet starts, etcd is slow
@@ -70,10 +72,11 @@ class EtcdStore final : public Store {
   }
 
   void fetch_page(const std::shared_ptr<Reading>& reading) {
-    const auto& [items, revision] = reading->listing;
-    const std::string first_key = items.empty() ? reading->prefix : items.back().key + '\0';
-    call("/v3/kv/range", range_request(reading->prefix, first_key, revision, reading->page_size), 2,
-         [this, reading](const Result<ByteView>& body, bool) {
+    const RangeCursor& cursor = reading->cursor;
+    call("/v3/kv/range",
+         range_request(cursor.scope(), cursor.first_key(), reading->listing.revision,
+                       reading->page_size),
+         2, [this, reading](const Result<ByteView>& body, bool) {
            take_page(reading, body.and_then(parse_range));
          });
   }
@@ -88,15 +91,19 @@ class EtcdStore final : public Store {
     if (!page) {
       if (--reading->tries_left == 0) return reading->done(tl::unexpected(page.error()));
       listing = {};  // Its revision may have been compacted away.
+      reading->cursor = RangeCursor(reading->prefix);
       return fetch_page(reading);
     }
     if (listing.revision == 0) listing.revision = page->latest;
     size_t bytes = 1;
     for (const Item& item : page->items) bytes += item.key.size() + item.value->size();
-    reading->page_size =
-        std::clamp<size_t>(page->items.size() * kPageBytes / bytes, 1, options_.page_size);
+    if (!page->items.empty()) {
+      reading->page_size =
+          std::clamp<size_t>(page->items.size() * kPageBytes / bytes, 1, options_.page_size);
+    }
+    const bool has_more = reading->cursor.advance(*page);
     std::ranges::move(page->items, std::back_inserter(listing.items));
-    page->more ? fetch_page(reading) : reading->done(std::move(listing));
+    has_more ? fetch_page(reading) : reading->done(std::move(listing));
   }
 
   Loop& loop_;

@@ -66,8 +66,7 @@ std::string base64(const std::string& bytes) { return absl::Base64Escape(bytes);
 const std::string kNoBound(1, '\0');
 
 std::string key_range(const std::string& prefix, const std::string& first_key) {
-  std::string end = prefix.substr(0, prefix.find_last_not_of('\xff') + 1);
-  if (!end.empty()) ++end.back();
+  const std::string end = end_of_prefix(prefix);
   return fmt::format(R"("key":"{}","range_end":"{}")",
                      base64(first_key.empty() ? kNoBound : first_key),
                      base64(end.empty() ? kNoBound : end));
@@ -91,6 +90,12 @@ Result<> add_item(std::vector<Store::Item>& items, const KeyValue& from, bool de
 }
 
 }  // namespace
+
+std::string end_of_prefix(const std::string& prefix) {
+  std::string end = prefix.substr(0, prefix.find_last_not_of('\xff') + 1);
+  if (!end.empty()) ++end.back();
+  return end;
+}
 
 std::string range_request(const std::string& prefix, const std::string& first_key,
                           Store::Revision revision, size_t limit) {

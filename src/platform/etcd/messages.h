@@ -9,6 +9,8 @@
 
 namespace tercet::etcd {
 
+// The least key after all that have the prefix. Empty if there is none.
+std::string end_of_prefix(const std::string& prefix);
 // The keys under `prefix` from `first_key` on, as of `revision`, or of now if that is 0.
 std::string range_request(const std::string& prefix, const std::string& first_key,
                           Store::Revision revision, size_t limit);

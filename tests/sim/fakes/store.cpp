@@ -139,6 +139,10 @@ void FakeStore::call(std::function<Reply()> serve, std::function<void(Result<Rep
 }
 
 void FakeStore::list(const std::string& prefix, std::function<void(Result<Listing>)> done) {
+  if (prefix == etcd_.unlistable) {
+    loop_.after(etcd_.timeout, [done = std::move(done)] { done(fail("etcd did not answer")); });
+    return;
+  }
   call<Listing>([&etcd = etcd_, prefix] { return etcd.list(prefix); }, std::move(done));
 }
 

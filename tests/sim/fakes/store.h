@@ -36,6 +36,7 @@ class Etcd {
 
   // While false, calls time out and watches are silent. A commit may still happen late.
   bool available = true;
+  std::optional<std::string> unlistable;  // A listing of this prefix times out.
   // Calls that time out although they take effect.
   uint64_t lost_reply_percent = 0;
   Duration latency = kUsualLatency;  // The most, each way.

@@ -1,1 +1,1 @@
-tercet_unit_test(controller tercet::controller::core tercet::fakes tercet::lab::plan)
+tercet_unit_test(controller tercet::archiver::core tercet::controller::core tercet::fakes tercet::lab::plan)

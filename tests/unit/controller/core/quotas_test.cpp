@@ -4,9 +4,9 @@
 #include <random>
 
 #include "cluster/records/keys.h"
+#include "controller/past/held_names.h"
 #include "controller/placement/room.h"
 #include "controller/placement/spare_room.h"
-#include "controller/state/held_names.h"
 #include "unit/controller/core/stage.h"
 
 namespace tercet::controller {
@@ -409,13 +409,16 @@ TEST_F(Tenancy, NoTenantCanHoardNamesOrPushAnothersOut) {
   start_cluster(3);
   ASSERT_EQ(refusal_of({.name = "bobs", .tenant = "bob"}), "");
   ASSERT_TRUE(stop("bobs"));
-  for (int guest = 0; guest <= HeldNames::kMostOfTenant; ++guest) {
+  for (size_t guest = 0; guest <= HeldNames::kMostOfTenant; ++guest) {
     // With a schedule, so many deployments in a row would spend the tenant's slips.
     const Timing timing{.release = ReleaseRule::kAtOnce};
     ASSERT_EQ(refusal_of({.name = fmt::format("g{}", guest), .timing = timing}), "");
     ASSERT_TRUE(stop(fmt::format("g{}", guest)));
   }
-  EXPECT_EQ(count_keys(cluster::keys::kHeldNames), HeldNames::kMostOfTenant + 1);
+  for (size_t guest = 1; guest <= HeldNames::kMostOfTenant; ++guest) {
+    ASSERT_THAT(refusal_of({.name = fmt::format("g{}", guest), .tenant = "bob"}),
+                HasSubstr("given up"));
+  }
   EXPECT_THAT(refusal_of({.name = "bobs"}), HasSubstr("given up"));
   EXPECT_EQ(refusal_of({.name = "g0", .tenant = "bob"}), "");
 }

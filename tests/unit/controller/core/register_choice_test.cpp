@@ -12,7 +12,7 @@ using archive::RegisterCopy;
 using testing::ElementsAre;
 
 archive::RegisterEntry token(const std::string& tenant, const std::string& hash) {
-  return {cluster::keys::kTenants + tenant, print_record(cluster::TenantRecord{hash})};
+  return {cluster::keys::kTenants + tenant, SharedBytes(print_record(cluster::TenantRecord{hash}))};
 }
 
 RegisterCopy copy_of(const std::string& origin, archive::RegisterMark mark,
@@ -23,7 +23,8 @@ RegisterCopy copy_of(const std::string& origin, archive::RegisterMark mark,
 std::vector<std::string> hashes_in(const RegisterCopy& copy) {
   std::vector<std::string> hashes;
   for (const auto& [key, value] : copy.entries)
-    hashes.push_back(cluster::parse_record<cluster::TenantRecord>(*value).value().token_hash);
+    hashes.push_back(
+        cluster::parse_record<cluster::TenantRecord>(value->view()).value().token_hash);
   return hashes;
 }
 
@@ -41,7 +42,8 @@ TEST(RegisterChoice, AnEtcdThatIsAheadStands) {
 
 TEST(RegisterChoice, ARecordThatIsDamagedOrMissingInEtcdIsRepaired) {
   const RegisterCopy stored = copy_of("one", {2, 5}, {token("ann", "a"), token("bob", "b")});
-  const RegisterCopy damaged = copy_of("one", {2, 5}, {{cluster::keys::kTenants + "ann", "?"}});
+  const RegisterCopy damaged =
+      copy_of("one", {2, 5}, {{cluster::keys::kTenants + "ann", SharedBytes("?")}});
   EXPECT_THAT(hashes_in(choose_register({damaged, {stored}})), ElementsAre("a", "b"));
 }
 
@@ -64,11 +66,12 @@ TEST(RegisterChoice, ARegisterThatMayBeBehindGrantsNoTokenAndNoContinuation) {
   const cluster::SuccessionRecord stopped{.stage = cluster::SuccessionRecord::Stage::kEnded,
                                           .final_backup = cluster::FinalBackup{"state"}};
   RegisterCopy copy = copy_of(
-      "one", {1, 5}, {token("ann", "a"), {cluster::keys::succession({7}), print_record(stopped)}});
+      "one", {1, 5},
+      {token("ann", "a"), {cluster::keys::succession({7}), SharedBytes(print_record(stopped))}});
   void_grants(copy);
   EXPECT_EQ(copy.entries[0].value, token("ann", "").value);
   const auto file =
-      cluster::parse_record<cluster::SuccessionRecord>(*copy.entries[1].value)->final_backup;
+      cluster::parse_record<cluster::SuccessionRecord>(copy.entries[1].value->view())->final_backup;
   EXPECT_EQ(file->state, "");
   EXPECT_TRUE(file->has_moved);
 }

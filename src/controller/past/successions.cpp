@@ -1,15 +1,16 @@
-#include "controller/state/successions.h"
+#include "controller/past/successions.h"
 
 #include "cluster/records/keys.h"
 #include "common/base/check.h"
+#include "common/base/probe.h"
 
 namespace tercet::controller {
 
 using Stage = cluster::SuccessionRecord::Stage;
 
 Successions::Successions(const cluster::Context& context, const ClusterState& state,
-                         Register& records, RegisterReplicator& replicator)
-    : context_(context), state_(state), register_(records), replicator_(replicator) {
+                         Register& records, RegisterReplicator& replicator, Past& past)
+    : context_(context), state_(state), register_(records), replicator_(replicator), past_(past) {
   for (const auto& [key, value] : records.under(cluster::keys::kSuccessions)) follow(key);
 }
 
@@ -23,7 +24,7 @@ void Successions::index(GuestId id, const std::optional<Record>& record) {
     const Record& was = old.mapped();
     unended_.erase({was.name, id});
     ending_.erase(id);
-    ended_[was.tenant].erase({was.end_number, id});
+    ended_.erase({was.end_number, id});
     if (was.final_backup) by_final_state_.erase(was.final_backup->state);
   }
   if (!record) return;
@@ -31,7 +32,7 @@ void Successions::index(GuestId id, const std::optional<Record>& record) {
   last_number_ = std::max({last_number_, record->number, record->end_number});
   if (record->stage == Stage::kEnding) ending_.insert(id);
   if (record->stage == Stage::kEnded) {
-    ended_[record->tenant].emplace(record->end_number, id);
+    ended_.emplace(record->end_number, id);
   } else {
     unended_.emplace(record->name, id);
   }
@@ -39,22 +40,27 @@ void Successions::index(GuestId id, const std::optional<Record>& record) {
     by_final_state_[record->final_backup->state] = id;
 }
 
-void Successions::write(GuestId id, const std::optional<Record>& record) {
-  index(id, record);
-  const std::string key = cluster::keys::succession(id);
-  register_.put(key, record ? std::optional(print_record(*record)) : std::nullopt);
-  if (record) on_write_(id, *record);
+// An ended record keeps its place in its page, so that it is not forgotten after later ones.
+void Successions::write(GuestId id, const Record& record) {
+  if (record.stage != Stage::kEnded || all_.contains(id) || !replace_packed(id, record)) {
+    index(id, record);
+    register_.put(cluster::keys::succession(id), print_record(record));
+    replace_packed(id, std::nullopt);
+  }
+  on_write_(id, record);
 }
 
 // Questions.
 
-const Successions::Record* Successions::find(GuestId succession) const {
-  const auto found = all_.find(succession);
-  return found == all_.end() ? nullptr : &found->second;
+std::optional<Successions::Record> Successions::find(GuestId succession) const {
+  if (const auto found = all_.find(succession); found != all_.end()) return found->second;
+  auto packed = find_packed(succession.value);
+  if (!packed || packed->first != succession) return std::nullopt;
+  return std::move(packed->second);
 }
 
 GuestId Successions::last_guest_of(GuestId succession) const {
-  const GuestId guest = all_.at(succession).guest;
+  const GuestId guest = find(succession).value().guest;
   return guest == GuestId{} ? succession : guest;
 }
 
@@ -63,7 +69,7 @@ std::optional<GuestId> Successions::find_missing(const std::string& name) const 
   const Guest* listed = state_.find(name);
   for (auto at = unended_.lower_bound({name, {}}); at != unended_.end() && at->first == name;
        ++at) {
-    if (find(at->second)->is_live() &&
+    if (all_.at(at->second).is_live() &&
         (!listed || succession_of(listed->record.spec) != at->second))
       return at->second;
   }
@@ -79,10 +85,10 @@ std::vector<GuestId> Successions::missing() const {
 }
 
 Result<> Successions::check_is_live(const GuestSpec& spec) const {
-  const Record* record = find(succession_of(spec));
+  std::optional<Record> record = find(succession_of(spec));
   // Format 5 recorded a stop under the guest's own id.
-  if (const Record* own = find(spec.id); own && !own->is_live() && own->guest == spec.id)
-    record = own;
+  if (auto own = find(spec.id); own && !own->is_live() && own->guest == spec.id)
+    record = std::move(own);
   if (!record && !replicator_.is_claimed()) return {};
   if (!record) return fail("the register has no record of it, so it was stopped long ago");
   if (!record->is_live()) return fail("it was stopped or discarded");
@@ -92,8 +98,12 @@ Result<> Successions::check_is_live(const GuestSpec& spec) const {
 }
 
 std::optional<GuestId> Successions::find_by_final_state(const std::string& state) const {
-  const auto found = by_final_state_.find(state);
-  return found == by_final_state_.end() ? std::nullopt : std::optional(found->second);
+  if (const auto found = by_final_state_.find(state); found != by_final_state_.end())
+    return found->second;
+  const auto packed = state.empty() ? std::nullopt : find_packed(cluster::past_key_of(state));
+  if (!packed || all_.contains(packed->first)) return std::nullopt;
+  const std::optional<cluster::FinalBackup>& file = packed->second.final_backup;
+  return file && file->state == state ? std::optional(packed->first) : std::nullopt;
 }
 
 bool Successions::has_final_backup(const std::string& state,
@@ -103,27 +113,33 @@ bool Successions::has_final_backup(const std::string& state,
 }
 
 bool Successions::may_have_moved(GuestId succession, uint64_t generation) const {
-  const Record* record = find(succession);
+  const std::optional<Record> record = find(succession);
   return record && record->final_backup && record->final_backup->generation >= generation;
 }
 
 bool Successions::has_later_service(GuestId succession) const {
-  const Record* own = find(succession);
+  const std::optional<Record> own = find(succession);
   if (!own || own->name.empty()) return false;
-  return std::ranges::any_of(all_, [&, first = Shard::name_of(own->name, 0)](const auto& each) {
-    const Record& other = each.second;
-    return other.name == first && other.tenant == own->tenant && other.number > own->number;
-  });
+  const auto is_later = [&, first = Shard::name_of(own->name, 0)](const Record& other) {
+    return other.name == first && other.number > own->number;
+  };
+  const auto is_later_unpacked = [&](const auto& each) {
+    return each.second.tenant == own->tenant && is_later(each.second);
+  };
+  const auto is_later_packed = [&](const cluster::PastEntry& entry) {
+    return is_later(cluster::unpack_succession(entry).value_or(Record{}));
+  };
+  return std::ranges::any_of(all_, is_later_unpacked) ||
+         std::ranges::any_of(past_.stops().entries_of(own->tenant), is_later_packed);
 }
 
 // Starting.
 
 Outcome<> Successions::check_name(const GuestSpec& spec, const Guest* replaced) const {
-  if (!find(succession_of(spec)) && register_.bytes() > Register::kMostBytesForNewGuests) {
+  if (past_.is_full() && !find(succession_of(spec))) {
     return refuse(Refusal::Kind::kNoRoom,
-                  "the register of names and tokens has reached {} MiB, so this cluster takes no "
-                  "new guest: see docs/backups.md",
-                  Register::kMostBytesForNewGuests >> 20);
+                  "the register of names and tokens is full, so this cluster takes no new guest: "
+                  "see docs/backups.md");
   }
   const std::optional<GuestId> lost = find_missing(spec.name);
   if (!lost || lost == succession_of(spec) || replaced) return {};
@@ -139,7 +155,7 @@ Outcome<> Successions::check_name(const GuestSpec& spec, const Guest* replaced) 
 Outcome<bool> Successions::may_continue_from(const std::string& state) const {
   const std::optional<GuestId> id = find_by_final_state(state);
   if (!id) return false;
-  const std::string& successor = find(*id)->final_backup->successor;
+  const std::string successor = find(*id)->final_backup->successor;
   if (successor.empty()) return true;
   return refuse(Refusal::Kind::kUndone,
                 "the guest of that file has been restored already, as {}, and the file lacks what "
@@ -152,7 +168,7 @@ void Successions::begin(const GuestSpec& spec) {
   const GuestId id = succession_of(spec);
   Record record{spec.name,    spec.tenant,     spec.id, spec.archive.value.generation,
                 Stage::kLive, last_number_ + 1};
-  if (const Record* last = find(id)) {
+  if (const std::optional<Record> last = find(id)) {
     record.last_whole = last->last_whole;
     record.final_backup = last->final_backup;
   }
@@ -177,7 +193,7 @@ void Successions::use_final_backup(const GuestSpec& spec) {
 
 void Successions::overrule(GuestSpec& spec) const {
   if (check_is_live(spec) || !format_rules::has_archive(spec.format)) return;
-  const Record* record = find(succession_of(spec));
+  const std::optional<Record> record = find(succession_of(spec));
   ArchiveSettings& settings = spec.archive.value;
   settings.succession = succession_of(spec);
   settings.generation = std::max(settings.generation, record ? record->generation : 0) + 1;
@@ -207,7 +223,7 @@ void Successions::end(const Guest& guest, const Ending& ending) {
     }
   }
   if (!check_is_live(spec)) return;
-  const Record* last = find(succession_of(spec));
+  const std::optional<Record> last = find(succession_of(spec));
   Record record = last ? *last : Record{.number = last_number_ + 1};
   record.name = spec.name;
   record.tenant = spec.tenant;
@@ -243,8 +259,7 @@ void Successions::finish(GuestId id, Record record) {
   record.stage = is_sealed_with_it ? Stage::kEnded : Stage::kEnding;
   record.end_number = last_number_ + 1;
   write(id, record);
-  prune(record.tenant);
-  TERCET_CHECK(find(id));  // The archivers learn of a stop only from its record.
+  TERCET_CHECK(all_.contains(id));  // Only a key of its own makes every archiver seal it.
 }
 
 void Successions::tick() {
@@ -257,21 +272,65 @@ void Successions::tick() {
   }
 }
 
-// A few at a time, since they join the transaction of a stop.
-void Successions::prune(const std::string& tenant) {
-  constexpr size_t kMostAtOnce = 4;
-  const auto& ended = ended_[tenant];
-  std::vector<std::pair<GuestId, std::optional<Record>>> changes;
-  size_t later = ended.size();
-  for (auto at = ended.begin(); later-- > kMostEnded && changes.size() < kMostAtOnce; ++at) {
-    const Record& record = *find(at->second);
-    if (!record.final_backup || later >= kMostFinalBackups) {
-      changes.emplace_back(at->second, std::nullopt);
-    } else if (!record.name.empty()) {
-      changes.emplace_back(at->second, record).second->name.clear();
-    }
+// Packing.
+
+std::optional<std::pair<GuestId, Successions::Record>> Successions::find_packed(
+    uint64_t key) const {
+  std::optional<PastPages::Found> found = past_.stops().find(key);
+  if (!found) found = past_.files().find(key);
+  std::optional<Record> record = found ? cluster::unpack_succession(found->entry) : std::nullopt;
+  if (!record) return std::nullopt;
+  record->tenant = std::move(found->tenant);
+  return std::pair(GuestId{found->entry.key}, std::move(*record));
+}
+
+bool Successions::replace_packed(GuestId id, const std::optional<Record>& record) {
+  bool is_packed = false;
+  for (PastPages* pages : {&past_.stops(), &past_.files()}) {
+    const std::optional<PastPages::Found> found = pages->find(id.value);
+    if (!found) continue;
+    is_packed = true;
+    pages->replace(found->tenant, id.value,
+                   record ? std::optional(cluster::pack_succession(id, *record)) : std::nullopt);
   }
-  for (const auto& [id, record] : changes) write(id, record);
+  return is_packed;
+}
+
+// An archiver seals a succession that it has never heard of only for a key of its own. And the next
+// leader finds the highest number only among those.
+void Successions::pack() {
+  for (size_t due = past_.count_due(ended_.size()); due > 0; --due) {
+    const auto [number, oldest] = *ended_.begin();
+    if ((number > 0 && number == last_number_) ||
+        !replicator_.is_stored(cluster::keys::succession(oldest)))
+      return;
+    pack(oldest);
+  }
+}
+
+void Successions::pack(GuestId id) {
+  TERCET_PROBE("controller: packed a stop");
+  const Record record = all_.at(id);
+  register_.begin_step();
+  replace_packed(id, std::nullopt);
+  past_.stops().add(record.tenant, cluster::pack_succession(id, record));
+  index(id, std::nullopt);
+  register_.put(cluster::keys::succession(id), std::nullopt);
+  drop_old_pages(record.tenant);
+}
+
+void Successions::drop_old_pages(const Tenant& tenant) {
+  PastPages &stops = past_.stops(), &files = past_.files();
+  if (stops.size_without_oldest(tenant).entries < kMostEnded) return;
+  for (const cluster::PastEntry& entry : stops.oldest_of(tenant)) {
+    std::optional<Record> record = cluster::unpack_succession(entry);
+    if (!record || !record->final_backup || files.find(entry.key)) continue;
+    record->name.clear();
+    register_.begin_step();
+    files.add(tenant, cluster::pack_succession(GuestId{entry.key}, std::move(*record)));
+  }
+  stops.drop_oldest(tenant);
+  while (files.size_without_oldest(tenant).entries >= kMostFinalBackups) files.drop_oldest(tenant);
 }
 
 }  // namespace tercet::controller

@@ -12,6 +12,7 @@
 // records can be dropped.
 #pragma once
 
+#include "controller/past/past.h"
 #include "controller/state/register_replicator.h"
 
 namespace tercet::controller {
@@ -20,7 +21,8 @@ class Successions {
  public:
   using Record = cluster::SuccessionRecord;
 
-  // Of each tenant's ended records, so many are kept whole, and so many for their final backups.
+  // Of each tenant's ended records, at least so many are kept whole, and so many more for their
+  // final backups.
   static constexpr size_t kMostEnded = 300;
   static constexpr size_t kMostFinalBackups = 10'000;
 
@@ -31,15 +33,16 @@ class Successions {
   };
 
   Successions(const cluster::Context& context, const ClusterState& state, Register& records,
-              RegisterReplicator& replicator);
+              RegisterReplicator& replicator, Past& past);
 
   // With each record that the Register has taken.
   void follow(const std::string& key);
   // Finishes each ending whose seal has been stored.
   void tick();
+  // Moves the oldest ended records into pages. Requires: the register is open.
+  void pack();
 
-  // Null if it has none.
-  const Record* find(GuestId succession) const;
+  std::optional<Record> find(GuestId succession) const;
   GuestId last_guest_of(GuestId succession) const;
   // The live successions that etcd does not list: those of a lost etcd, or newer than an old one.
   std::vector<GuestId> missing() const;
@@ -70,24 +73,30 @@ class Successions {
   void overrule(GuestSpec& spec) const;
   bool may_start(const Guest& guest) const;
 
-  // For Format5Records. An empty `record` deletes it.
-  void write(GuestId succession, const std::optional<Record>& record);
+  // For Format5Records.
+  void write(GuestId succession, const Record& record);
   void on_write(std::function<void(GuestId, const Record&)> tell) { on_write_ = std::move(tell); }
 
  private:
   void index(GuestId succession, const std::optional<Record>& record);
   void use_final_backup(const GuestSpec& spec);
   void finish(GuestId succession, Record record);
-  void prune(const std::string& tenant);
+  // By an id, or by the key of a final backup's state.
+  std::optional<std::pair<GuestId, Record>> find_packed(uint64_t key) const;
+  // False if it is in no page. An empty `record` deletes it.
+  bool replace_packed(GuestId succession, const std::optional<Record>& record);
+  void pack(GuestId succession);
+  void drop_old_pages(const Tenant& tenant);
 
   const cluster::Context& context_;
   const ClusterState& state_;
   Register& register_;
   RegisterReplicator& replicator_;
-  std::map<GuestId, Record> all_;
+  Past& past_;
+  std::map<GuestId, Record> all_;  // That are not packed, like the indexes below.
   std::set<std::pair<std::string, GuestId>> unended_;  // By name.
   std::set<GuestId> ending_;
-  std::map<std::string, std::set<std::pair<uint64_t, GuestId>>> ended_;  // By tenant, in order.
+  std::set<std::pair<uint64_t, GuestId>> ended_;  // In order.
   std::map<std::string, GuestId> by_final_state_;
   uint64_t last_number_ = 0;
   // Those that this leader has listed from a final backup. Only of these is it sure that they have

@@ -1,4 +1,4 @@
-#include "controller/state/withdrawals.h"
+#include "controller/past/withdrawals.h"
 
 #include <algorithm>
 
@@ -48,8 +48,8 @@ std::string present_token(const WithdrawnRecord& record, GuestId guest) {
 }  // namespace
 
 Withdrawals::Withdrawals(const cluster::Context& context, const cluster::Mirror& mirror,
-                         ClusterState& state, Register& records)
-    : context_(context), state_(state), register_(records) {
+                         ClusterState& state, Register& records, Past& past)
+    : context_(context), state_(state), register_(records), past_(past) {
   for (const auto& [id, guest] : state.guests()) {
     catch_up(mirror, guest.record.spec);
     unchecked_.insert(guest.name());
@@ -59,9 +59,22 @@ Withdrawals::Withdrawals(const cluster::Context& context, const cluster::Mirror&
 }
 
 // A damaged record counts as an empty one.
-WithdrawnRecord Withdrawals::read(const Tenant& tenant, const std::string& name) const {
-  const Bytes value = register_.get(withdrawn_key(tenant, name)).value.value_or("");
+WithdrawnRecord Withdrawals::read_own_key(const std::string& key) const {
+  const Bytes value = register_.get(key).value.value_or("");
   return decode<WithdrawnRecord>(ByteView(value)).value_or(WithdrawnRecord{});
+}
+
+// Its own key may have been written before this leader had the pages, so neither replaces the
+// other.
+WithdrawnRecord Withdrawals::read(const Tenant& tenant, const std::string& name) const {
+  WithdrawnRecord record = read_own_key(withdrawn_key(tenant, name));
+  const uint64_t key = cluster::past_key_of(name);
+  if (const auto packed = past_.settings().find(tenant, key))
+    record.merge(WithdrawnRecord::from_prints(packed->entry.value));
+  if (const auto packed = past_.withdrawals().find(tenant, key))
+    record.merge(
+        decode<WithdrawnRecord>(ByteView(packed->entry.value)).value_or(WithdrawnRecord{}));
+  return record;
 }
 
 // A secret may be easy to guess, and etcd must not show what it was.
@@ -136,6 +149,7 @@ void Withdrawals::note_stop(const cluster::GuestRecord& guest) {
   for (const GuestSecret& secret : spec.secrets.value)
     news.settings.push_back({.print = print_of(secret)});
   if (!news.settings.empty()) add(spec, news);
+  note_unpacked(withdrawn_key(spec.tenant, spec.name));
 }
 
 void Withdrawals::note_encrypted_changes() {
@@ -184,18 +198,19 @@ void Withdrawals::add(const GuestSpec& spec, const WithdrawnRecord& news) {
   record.merge(news);
   if (const Bytes value = encode(record); value != register_.get(key).value)
     register_.put(key, value);
-  prune(spec);
+  delete_packed(spec.tenant, spec.name);
+  if (!format_rules::has_register(state_.format())) prune_in_format_5(spec);
 }
 
 // A few at a time, since they join the transaction of that guest's change.
-void Withdrawals::prune(const GuestSpec& spec) {
+void Withdrawals::prune_in_format_5(const GuestSpec& spec) {
   constexpr size_t kMostAtOnce = 8;
   const std::string prefix = withdrawn_key(spec.tenant, "");
   std::vector<std::string> former;
   size_t bytes = 0;
   for (const auto& [key, value] : register_.under(prefix)) {
     const std::string name = key.substr(prefix.size());
-    if (name == spec.name || state_.find(name) || state_.quarantined().contains(name)) continue;
+    if (name == spec.name || is_in_use(name)) continue;
     former.push_back(name);
     bytes += value.size();
   }
@@ -208,6 +223,70 @@ void Withdrawals::prune(const GuestSpec& spec) {
     bytes -= register_.get(key).value->size();
     register_.put(key, std::nullopt);
   }
+}
+
+// Packing.
+
+bool Withdrawals::is_in_use(const std::string& name) const {
+  return state_.find(name) || state_.quarantined().contains(name);
+}
+
+void Withdrawals::note_unpacked(const std::string& key) {
+  const std::string name = cluster::keys::last_part_of(key);
+  if (!unpacked_ || is_in_use(name) || !register_.get(key).value) return;
+  const size_t begin = cluster::keys::kWithdrawn.size();
+  unpacked_->emplace(key.substr(begin, key.rfind('/') - begin), read_own_key(key).newest_version(),
+                     name);
+}
+
+void Withdrawals::delete_packed(const Tenant& tenant, const std::string& name) {
+  for (PastPages* pages : {&past_.settings(), &past_.withdrawals()})
+    pages->replace(tenant, cluster::past_key_of(name), std::nullopt);
+}
+
+void Withdrawals::pack() {
+  if (!format_rules::has_register(state_.format())) return;
+  if (!unpacked_) {
+    unpacked_.emplace();
+    for (const auto& [key, value] : register_.under(cluster::keys::kWithdrawn)) note_unpacked(key);
+  }
+  for (size_t due = past_.count_due(unpacked_->size()); due > 0; --due) {
+    const auto [tenant, version, name] = unpacked_->extract(unpacked_->begin()).value();
+    if (!is_in_use(name) && register_.get(withdrawn_key(tenant, name)).value) pack(tenant, name);
+  }
+}
+
+void Withdrawals::pack(const Tenant& tenant, const std::string& name) {
+  const WithdrawnRecord record = read(tenant, name);
+  const std::string own_key = withdrawn_key(tenant, name);
+  const uint64_t key = cluster::past_key_of(name);
+  register_.begin_step();
+  register_.put(own_key, encode(record));  // In case a transaction ends between the next two.
+  delete_packed(tenant, name);
+  if (const std::optional<Bytes> prints = record.as_prints()) {
+    past_.settings().add(tenant, {key, *prints});
+  } else {
+    past_.withdrawals().add(tenant, {key, encode(record)});
+  }
+  register_.put(own_key, std::nullopt);
+  drop_old_pages(tenant);
+}
+
+// Settings that were never withdrawn go first. Of a withdrawal only the record counts, and not what
+// its page adds to that.
+void Withdrawals::drop_old_pages(const Tenant& tenant) {
+  constexpr size_t kMostBytesBesideRecord = 8 + 3 + 8;  // Its key, its size, and a page's head.
+  const auto of_records = [](const PastPages::Size& size) {
+    return size.bytes - std::min(size.bytes, size.entries * kMostBytesBesideRecord);
+  };
+  PastPages &settings = past_.settings(), &withdrawals = past_.withdrawals();
+  if (settings.size_of(tenant).bytes > 0 &&
+      settings.size_without_oldest(tenant).bytes + of_records(withdrawals.size_of(tenant)) >=
+          kMostBytesOfFormerNames) {
+    settings.drop_oldest(tenant);
+  }
+  while (of_records(withdrawals.size_without_oldest(tenant)) >= kMostBytesOfFormerNames)
+    withdrawals.drop_oldest(tenant);
 }
 
 // Overruling what has gone back.
@@ -286,11 +365,17 @@ Outcome<> Withdrawals::apply(const Tenant& tenant, const std::string& name,
 }
 
 void Withdrawals::follow(const std::string& key) {
-  if (key.starts_with(cluster::keys::kWithdrawn)) unchecked_.insert(key.substr(key.rfind('/') + 1));
+  are_all_unchecked_ |= key.starts_with(cluster::keys::kPastWithdrawals);
+  if (!key.starts_with(cluster::keys::kWithdrawn)) return;
+  unchecked_.insert(cluster::keys::last_part_of(key));
+  note_unpacked(key);
 }
 
 void Withdrawals::tick() {
   note_encrypted_changes();
+  if (std::exchange(are_all_unchecked_, false)) {
+    for (const auto& [name, id] : state_.names()) unchecked_.insert(name);
+  }
   for (const std::string& name : std::exchange(unchecked_, {})) {
     const Guest* guest = state_.find(name);
     if (!guest) continue;

@@ -7,17 +7,18 @@
 #include <map>
 #include <set>
 
+#include "controller/past/past.h"
 #include "controller/state/cluster_state.h"
-#include "controller/state/register.h"
 
 namespace tercet::controller {
 
 class HeldNames {
  public:
   // Beyond this a tenant's oldest is let go, so none can hoard names, or push another's out.
-  static constexpr ptrdiff_t kMostOfTenant = 1000;
+  static constexpr size_t kMostOfTenant = 1000;
 
-  HeldNames(const cluster::Context& context, const ClusterState& state, Register& records);
+  HeldNames(const cluster::Context& context, const ClusterState& state, Register& records,
+            Past& past);
 
   // With each record that the Register has taken.
   void follow(const std::string& key);
@@ -38,11 +39,17 @@ class HeldNames {
   };
 
   void enter(const std::string& name, const Tenant& tenant);
+  void delete_own_key(const std::string& name);
+  void delete_packed(const std::string& name);
+  size_t count_unpacked(const Tenant& tenant) const;
+  void pack_oldest();
+  void sweep();
 
   const cluster::Context& context_;
   const ClusterState& state_;
   Register& register_;
-  std::set<Hold> holds_;
+  Past& past_;
+  std::set<Hold> holds_;  // Those that are not packed, which are each tenant's newest.
   std::map<std::string, std::set<Hold>::iterator> by_name_;
   RealTime next_sweep_;
 };

@@ -12,15 +12,15 @@
 #include <string>
 
 #include "cluster/records/withdrawn_record.h"
+#include "controller/past/past.h"
 #include "controller/state/cluster_state.h"
-#include "controller/state/register.h"
 
 namespace tercet::controller {
 
 class Withdrawals {
  public:
   Withdrawals(const cluster::Context& context, const cluster::Mirror& mirror, ClusterState& state,
-              Register& records);
+              Register& records, Past& past);
 
   // Call it for every start. A restored guest gets the present token in place of a withdrawn one,
   // and loses whatever else was withdrawn. A file with a withdrawn secret is refused.
@@ -31,11 +31,14 @@ class Withdrawals {
   void follow(const std::string& key);
   // Gives the present token back to guests that an old etcd lists with a withdrawn one.
   void tick();
+  // Moves the records of names that no guest has into pages. Requires: the register is open.
+  void pack();
 
  private:
   using Prints = std::set<cluster::SettingPrint>;
 
   cluster::WithdrawnRecord read(const Tenant& tenant, const std::string& name) const;
+  cluster::WithdrawnRecord read_own_key(const std::string& key) const;
   void catch_up(const cluster::Mirror& mirror, const GuestSpec& spec);
   void note(const GuestSpec* before, const cluster::GuestRecord& after);
   void note_start(const GuestSpec& spec);
@@ -44,7 +47,12 @@ class Withdrawals {
   void note_encrypted_changes();
   void write(const GuestSpec& spec, const Prints& lost, const Prints& gained);
   void add(const GuestSpec& spec, const cluster::WithdrawnRecord& news);
-  void prune(const GuestSpec& spec);
+  void prune_in_format_5(const GuestSpec& spec);
+  bool is_in_use(const std::string& name) const;
+  void note_unpacked(const std::string& key);
+  void delete_packed(const Tenant& tenant, const std::string& name);
+  void pack(const Tenant& tenant, const std::string& name);
+  void drop_old_pages(const Tenant& tenant);
   Outcome<> apply(const Tenant& tenant, const std::string& name, Deployment& deployment) const;
   Prints prints_of(const GuestSpec& spec) const;
   cluster::SettingPrint print_of(const GuestSecret& secret) const;
@@ -52,7 +60,12 @@ class Withdrawals {
   const cluster::Context& context_;
   ClusterState& state_;
   Register& register_;
+  Past& past_;
   std::set<std::string> unchecked_;  // Names.
+  bool are_all_unchecked_ = false;
+  // The records to pack, each tenant's by their newest versions. Some may be gone or in use by now.
+  // It is made when the cluster first packs, since format 5 does not.
+  std::optional<std::set<std::tuple<Tenant, uint64_t, std::string>>> unpacked_;
   std::map<std::string, std::vector<std::string>> left_out_;
   // Changes of secrets that this leader could not read, for want of the guest's key.
   std::vector<std::pair<GuestSpec, GuestSpec>> encrypted_changes_;

@@ -1,0 +1,1 @@
+tercet_library(absl::flat_hash_map tercet::controller::state)
