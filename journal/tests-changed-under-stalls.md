@@ -109,4 +109,12 @@ All seven showed their bugs in both of two runs on one core, under stalls of 20 
 | The workload of `Fetching` is easier. | It stays so while [its bug](bugs/late-outputs-keep-requests-waiting-for-a-call.md) is open. That has its own test, which is expected to fail. |
 | The tests of a paused host, of two slow hosts, of slips and of the templates' unknown outcomes each check less, and `insist` bounds no reply's time. | Nothing yet. |
 
-Six later changes had no second reader: the wait for the register in the harness, the repeat after a reset in `test_call_results.py`, the second refusal in `test_archive_witnesses.py`, the wait for a resumption in `test_leak_meter.py`, and the two new tests of `ChangedPartners`.
+## Later changes
+
+| change | a second reader's verdict |
+| --- | --- |
+| The harness waits for the register. | Slightly weaker. Tests no longer meet the 503 just after `up`, which the product still gives. |
+| `test_call_results.py` repeats after a reset. | Stricter in demanding one call to the bank for each order, but it repeats resets without limit. |
+| `test_archive_witnesses.py` accepts a second refusal. | Slightly weaker, since either of two passes. |
+| `test_leak_meter.py` waits for a resumption. | As strict in its counts. |
+| The two new tests of `ChangedPartners` | They weaken nothing. |

@@ -21,7 +21,6 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [A late crash halts a stock Go server](late-crash-halts-a-stock-go-server.md): a restart by default would empty a ledger in memory.
 - [Limits that stand](limits-that-stand.md): those that were known before.
 - [A failed deployment of shards drops a call that a shard has answered](a-failed-deployment-of-shards-drops-a-call.md)
-- [A feed misses a swap of two old files](a-feed-misses-a-swap-of-two-old-files.md)
 - [A gateway that alone cannot reach the archivers keeps its guests](a-gateway-cut-from-the-archivers-keeps-its-guests.md)
 - [A stored call's result, or a feed, turns a crash into a halt](a-stored-result-or-a-feed-makes-a-crash-final.md)
 - [Under an old etcd, the repeat of a payment gets 404 or 401](an-old-etcd-says-404-to-a-paid-repeat.md)
@@ -342,6 +341,7 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 ## Bugs of 0.3.0, and of the way to 0.4.0
 
 - [A failed timer still charged](a-failed-timer-still-charged.md)
+- [A feed missed a swap of two old files](a-feed-misses-a-swap-of-two-old-files.md)
 - [A lasting storm kept two seats in one zone](a-lasting-storm-kept-two-seats-in-one-zone.md)
 - [A lost site undid a confirmed upgrade, and brought a replaced secret back](a-lost-site-undid-a-confirmed-upgrade.md)
 - [In format 5, a second restore dropped the wait for consent](a-second-restore-dropped-the-wait-for-consent.md)

@@ -6,6 +6,7 @@ Found by: not recorded. It was a known issue with no script, and the test now sh
 
 **Cause.** The feed knows a state of the store only by the `CommitMark` in page 0. Only commits of format 6 write one, so both files have the same.
 
-**Not fixed.** No fix has been tried.
+**Fix.** Keys with no mark are named by the time at which their file was last changed, which is that of its last commit. The first flush of format 6 writes that mark down, or a timer's commit would look like a swap.
+The file's node would not do as a name, since a file that is deleted and made again gets the same one.
 
-**Test.** `Feed.OpenBugASwapOfTwoOldFilesIsAGap`.
+**Tests.** `Feed.ASwapOfTwoOldFilesIsAGap`, and `KeyValues.ATimerDoesNotChangeTheMarkOfKeysThatAnEarlierFormatWrote`.

@@ -28,13 +28,12 @@ StorePages::StorePages(FileSystem& files, Format format)
     first_erased_ = first_erased_in_file_ = load_at<PageId>(first_page, kFirstErasedOffset);
   if (header_.magic != kMagic) set_error(kDamaged);
   if (counts_free_pages_ && header_.counted_free == 0) header_.first_uncounted = header_.first_free;
+  mark_ = load_at<CommitMark>(first_page, kMarkOffset);
+  if (mark_ == CommitMark{} && header_.root != 0 && format_rules::has_feeds(format))
+    new_mark_ = mark_ = {0, std::max(node.modified, kMarkOfDamage.time + 1)};
 }
 
-CommitMark StorePages::mark() const {
-  const auto mark = load_at<CommitMark>(notes_, kMarkOffset - sizeof header_);
-  if (error_ == kDamaged) return {0, 2};
-  return mark.number > 0 ? mark : CommitMark{0, header_.root != 0 ? 1U : 0U};
-}
+CommitMark StorePages::mark() const { return error_ == kDamaged ? kMarkOfDamage : mark_; }
 
 std::optional<size_t> StorePages::free_pages() const {
   if (error_ || pages_in_file_ == 0 || header_.first_uncounted != 0) return std::nullopt;

@@ -72,7 +72,8 @@ class StorePages {
   ByteView agenda_notes() const { return new_notes_ ? ByteView(*new_notes_) : notes_; }
   void set_agenda_notes(ByteView notes) { new_notes_ = notes; }
 
-  // Before any change. If no commit has been counted, its time tells whether there may be keys.
+  // Before any change. Keys that an earlier format wrote have the number 0, and the time at which
+  // their file was last changed. The next flush records that, since it changes the file again.
   CommitMark mark() const;
   void set_mark(CommitMark mark) { new_mark_ = mark; }
 
@@ -130,6 +131,7 @@ class StorePages {
   static constexpr size_t kMostErasedForOthers = 8;
   static constexpr size_t kFirstErasedOffset = kBlockSize - sizeof(PageId);  // In page 0.
   static constexpr size_t kMarkOffset = kFirstErasedOffset - sizeof(CommitMark);
+  static constexpr CommitMark kMarkOfDamage{0, 1};
 
   void count_more_free_pages();
   PageId take_free_page();
@@ -145,6 +147,7 @@ class StorePages {
   PageId first_erased_in_file_ = 0;
   ByteView notes_;
   std::optional<Bytes> new_notes_;
+  CommitMark mark_;
   std::optional<CommitMark> new_mark_;
   PageId pages_in_file_ = 0;
   PageId end_ = 1;

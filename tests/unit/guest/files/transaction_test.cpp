@@ -392,5 +392,17 @@ TEST_F(KeyValues, CannotHarmTheHostWhateverTheFileHolds) {
   EXPECT_GT(refusals, 0);
 }
 
+TEST_F(KeyValues, ATimerDoesNotChangeTheMarkOfKeysThatAnEarlierFormatWrote) {
+  ASSERT_TRUE(Transaction(*files_, put("key", "value"), Format::kFifth).commit(100));
+  const CommitMark before = StorePages(*files_, Format::kSixth).mark();
+  EXPECT_EQ(before, (CommitMark{0, 100}));
+
+  Bytes timer = put("name", bytes_of(int64_t{500}));
+  timer[3] = static_cast<char>(AgendaQueue::kTimers);
+  ASSERT_TRUE(Transaction(*files_, timer, Format::kSixth).commit(200));
+  ASSERT_EQ(files_->nodes().get(file()).modified, 200);
+  EXPECT_EQ(StorePages(*files_, Format::kSixth).mark(), before);
+}
+
 }  // namespace
 }  // namespace tercet::files

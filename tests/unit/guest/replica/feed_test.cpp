@@ -339,8 +339,8 @@ TEST(Feed, AStoreWhoseFileIsDeletedOrDamagedIsAGap) {
   shop.expect_exact_copy();
 }
 
-// Neither file has had a commit in format 6, so their marks are equal.
-TEST(Feed, OpenBugASwapOfTwoOldFilesIsAGap) {
+// Neither file has had a commit in format 6, so neither has a numbered mark.
+TEST(Feed, ASwapOfTwoOldFilesIsAGap) {
   GuestSpec old = settings("");
   old.format = Format::kFifth;
   Scribe shop(old);
@@ -350,9 +350,8 @@ TEST(Feed, OpenBugASwapOfTwoOldFilesIsAGap) {
   shop.expect_exact_copy();
   shop.write("b");
   shop.run_for(1min);
-  shop.catch_up();
-  const bool is_exact = shop.copy.digest() == shop.digest();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_exact), "is_exact");
+  shop.expect_exact_copy();
+  EXPECT_THAT(shop.copy.causes, ElementsAre("start", "gap"));
 }
 
 TEST(Feed, CanBeMovedAndRemovedAsItRunsAndItsNumbersNeverGoBack) {
