@@ -1,6 +1,5 @@
 #include "host/core/disk_format.h"
 
-#include "common/base/codec.h"
 #include "guest/replica/replica.h"
 #include "host/storage/snapshot_file.h"
 
@@ -19,7 +18,7 @@ Result<> check_genesis(const GroupLog::Records& records) {
 // Passes if the core is damaged, which is mended like any other damage.
 Result<> check_snapshot(const storage::SnapshotFile& file) {
   const auto reader = file.read();
-  const auto format = decode<Format>(reader->read_start_of_core().value_or("").substr(0, 1));
+  const std::optional<Format> format = reader->read_format();
   // Only the oldest format can have remains of earlier ones, so a later core is not read whole.
   if (!format || *format > kOldestFormat) return {};
   if (*format < kOldestFormat)

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "common/base/codec.h"
+#include "common/base/format_rules.h"
 #include "common/base/hash.h"
 #include "host/storage/file_name.h"
 
@@ -17,6 +19,9 @@ constexpr std::array<std::string_view, SnapshotWriter::kTracks> kIncoming = {"in
 constexpr std::string_view kEncrypting = "encrypting";
 constexpr std::array kPrefixes = {kCurrent, kColdPagesPrefix, kIncoming[0], kIncoming[1],
                                   kEncrypting};
+
+// Until a state has this format, its host may go back to a release that cannot read patches.
+constexpr format_rules::Rule kHasPatches{Format::kSixth};
 
 constexpr uint32_t kSlotsPerScrub = 64;
 
@@ -76,8 +81,9 @@ Result<std::optional<Delta>> SnapshotReader::next() {
   return piece;
 }
 
-Result<Bytes> SnapshotReader::read_start_of_core() const {
-  return core_size() == 0 ? Bytes() : read(layout_->core().first(1));
+std::optional<Format> SnapshotReader::read_format() const {
+  if (core_size() == 0) return std::nullopt;
+  return decode<Format>(read(layout_->core().first(1)).value_or("").substr(0, 1));
 }
 
 Result<Bytes> SnapshotReader::read(std::span<const StoredPage> pages) const {
@@ -158,12 +164,14 @@ void SnapshotFile::keep_cold_pages_in(cold::PageFile& pages) {
 
 Result<> SnapshotFile::stage(std::span<const Delta> deltas) {
   if (!draft_) {
+    may_patch_ = may_patch_ || kHasPatches(read()->read_format().value_or(kOldestFormat));
     draft_.emplace(layout_);
     std::erase_if(earlier_, [](const auto& layout) { return layout.expired(); });
     for (const auto& earlier : earlier_) {
       if (const SharedLayout layout = earlier.lock()) draft_->keep_clear_of(*layout);
     }
   }
+  draft_->allow_patches(may_patch_ && !is_damaged() && !is_doubted_);
   for (const Delta& delta : deltas) TERCET_TRY(draft_->add(delta));
   return {};
 }
@@ -178,8 +186,14 @@ Result<> SnapshotFile::advance(const Checkpoint& next, std::span<const Delta> de
   earlier_.emplace_back(layout_);
   layout_ = std::make_shared<SnapshotLayout>(std::move(*sealed));
   spares_.clear();
-  if (auto before = std::exchange(damaged_, {}); !before.empty()) {
-    for (const StoredPage& page : layout_->levels[0]) damaged_.insert(before.extract(page.slot));
+  if (const auto before = std::exchange(damaged_, {}); !before.empty()) {
+    for (const StoredPage& page : layout_->levels[0]) {
+      const auto found = before.find(page.slot);
+      if (found == before.end()) continue;
+      damaged_[page.slot] = page;
+      // It was patched before the damage was found, and what was offered is now out of date.
+      if (found->second != page) offers_.erase(page.slot);
+    }
   }
   forget_needless_offers();
   return {};
@@ -196,9 +210,13 @@ void SnapshotFile::prove(const Judge& judge) {
   is_proven_ = true;
 }
 
+// Whether the slot would give that page if it held `content`.
 bool SnapshotFile::is_content_of(const StoredPage& page, ByteView content) const {
-  return content.size() == kPageSize && checksum(content) == page.checksum &&
-         !layout_->secret_checksums->rules_out(page.slot, content);
+  if (content.size() != kPageSize) return false;
+  Bytes patched(content);
+  layout_->patches.apply(page.slot, patched);
+  return checksum(patched) == page.checksum &&
+         !layout_->secret_checksums->rules_out(page.slot, patched);
 }
 
 Result<SnapshotFile::Scrubbed> SnapshotFile::scrub(uint32_t first_slot, Look look) {

@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "common/base/format.h"
 #include "common/base/result.h"
 #include "common/model/snapshot.h"
 #include "common/runtime/disk.h"
@@ -36,8 +37,8 @@ class SnapshotReader {
   std::span<const StoredPage> pages() const { return layout_->pages(); }
   // next() gives none of these. Null if there are none.
   const cold::SharedVersion& cold() const { return layout_->cold; }
-  // The first page of the core. Empty for genesis.
-  Result<Bytes> read_start_of_core() const;
+  // That of the state, with which its core begins. Empty for genesis, or if that page is damaged.
+  std::optional<Format> read_format() const;
   // The next piece: up to 128 KiB of pages, and in the first the core. Empty after the last. Each
   // page comes once, and one of zeros not at all.
   Result<std::optional<Delta>> next();
@@ -147,6 +148,7 @@ class SnapshotFile {
   SharedLayout layout_;
   std::vector<std::weak_ptr<const SnapshotLayout>> earlier_;  // Readers may still hold these.
   std::optional<SnapshotDraft> draft_;
+  bool may_patch_ = false;  // A state's format only rises.
   bool is_proven_;
   bool is_doubted_ = false;                        // See prove().
   std::map<uint32_t, StoredPage> damaged_;         // By slot,

@@ -15,6 +15,12 @@ namespace {
 constexpr size_t kLargestSpareCore = 1 << 20;
 // In place of a slot, for a page that has become all zeros. An upgrade leaves many.
 constexpr uint32_t kNowhere = 0;
+// What a guest has erased still lies under its patch. So no patch outlasts this many snapshots.
+constexpr uint64_t kLongestLifeOfPatch = 32;
+// A page is thus written whole in the end, and patches pay only if many pages change again and
+// again. They are made if the last snapshot changed so many pages, and one in so many of all.
+constexpr size_t kLeastChangeForPatches = 256;
+constexpr size_t kMostPagesPerChange = 8;
 constexpr size_t kEntriesInRoot = 128;
 constexpr size_t kEntriesInPage = kPageSize / sizeof(StoredPage);
 static_assert(std::has_unique_object_representations_v<StoredPage> && kEntriesInPage == 256);
@@ -71,6 +77,7 @@ Result<std::optional<SnapshotRoot>> parse_root(ByteView page, const std::string&
   Decoder decoder(block->payload);
   auto root = decoder.take<SnapshotRoot>();
   if (!decoder.at_end()) decoder.get(root.cold);
+  if (!decoder.at_end()) decoder.get(root.patch_pages);
   return decoder.ok() && decoder.at_end() ? std::optional(std::move(root)) : std::nullopt;
 }
 
@@ -80,6 +87,14 @@ Result<Bytes> read_slots(File& file, std::span<const StoredPage> pages) {
     length = length_of_run(pages.subspan(at));
     const auto run = std::span(content).subspan(at * kPageSize, length * kPageSize);
     TERCET_TRY(file.read(offset_of(pages[at].slot), run));
+  }
+  return content;
+}
+
+Result<Bytes> read_patched(const SnapshotLayout& layout, std::span<const StoredPage> pages) {
+  Result<Bytes> content = read_slots(*layout.file, pages);
+  for (size_t at = 0; content && at < pages.size(); ++at) {
+    layout.patches.apply(pages[at].slot, std::span(*content).subspan(at * kPageSize, kPageSize));
   }
   return content;
 }
@@ -94,7 +109,8 @@ bool is_intact(std::span<const StoredPage> pages, ByteView content) {
 // The levels of a root's index. None if they are damaged, or do not fit a file of so many slots.
 Result<std::vector<StoredPages>> read_index(File& file, const SnapshotRoot& root, uint64_t slots) {
   std::vector<StoredPages> none;
-  std::vector<size_t> sizes = {root.pages + pages_for(root.core_size, kPageSize)};
+  std::vector<size_t> sizes = {root.pages + pages_for(root.core_size, kPageSize) +
+                               root.patch_pages};
   while (sizes.back() > kEntriesInRoot) sizes.push_back(pages_for(sizes.back(), kEntriesInPage));
   if (sizes.front() > slots || sizes.back() != root.top.size()) return none;
 
@@ -123,6 +139,30 @@ Result<std::vector<StoredPages>> read_index(File& file, const SnapshotRoot& root
   const auto pages = std::span(levels[0]).first(root.pages);
   const auto disorder = std::ranges::adjacent_find(pages, std::greater_equal(), &StoredPage::id);
   return disorder == pages.end() ? levels : none;
+}
+
+// None if they are damaged, or are for anything but the pages of the state. `listed` is the first
+// level of a sound index.
+Result<std::optional<SlotPatches>> read_patches(File& file, const SnapshotRoot& root,
+                                                std::span<const StoredPage> listed) {
+  SlotPatches patches;
+  if (root.patch_pages == 0) return patches;
+  if (root.patch_pages > SlotPatches::kMostGroups) return std::nullopt;
+  const std::span pages = listed.last(root.patch_pages);
+  const Result<Bytes> content = read_slots(file, pages);
+  TERCET_TRY(content);
+  if (!is_intact(pages, *content)) return std::nullopt;
+
+  std::vector<uint64_t> slots;
+  slots.reserve(root.pages);
+  for (const StoredPage& page : listed.first(root.pages)) slots.push_back(page.slot);
+  std::ranges::sort(slots);
+  const auto is_of_state = [&](uint64_t slot) { return std::ranges::binary_search(slots, slot); };
+  ByteView rest = *content;
+  for (const StoredPage& page : pages) {
+    if (!patches.load(page.id, take_prefix(rest, kPageSize), is_of_state)) return std::nullopt;
+  }
+  return patches;
 }
 
 Result<Bytes> read_roots(File& file) {
@@ -171,7 +211,10 @@ Result<SnapshotLayout> SnapshotLayout::open(Disk& disk, const std::string& name,
 
   auto levels = read_index(*layout.file, layout.root, *size / kPageSize);
   TERCET_TRY(levels);
-  if (levels->empty()) {
+  auto patches = levels->empty() ? std::optional<SlotPatches>()
+                                 : read_patches(*layout.file, layout.root, levels->front());
+  TERCET_TRY(patches);
+  if (!*patches) {
     // A damaged snapshot counts as none, and is left as it is until another replaces it. Its number
     // is kept, so that the next root outranks it.
     layout.root = {.number = layout.root.number};
@@ -179,6 +222,7 @@ Result<SnapshotLayout> SnapshotLayout::open(Disk& disk, const std::string& name,
     return layout;
   }
   layout.levels = std::move(*levels);
+  layout.patches = std::move(**patches);
   if (layout.root.core_size <= kLargestSpareCore) {
     layout.spare_core = SharedBytes(layout.read(layout.core()).value_or(""));
   }
@@ -189,7 +233,7 @@ Result<SnapshotLayout> SnapshotLayout::open(Disk& disk, const std::string& name,
 }
 
 Result<Bytes> SnapshotLayout::read(std::span<const StoredPage> wanted) const {
-  Result<Bytes> content = read_slots(*file, wanted);
+  Result<Bytes> content = read_patched(*this, wanted);
   if (content && !is_intact(wanted, *content)) return fail("a page of the snapshot is damaged");
   return content;
 }
@@ -197,14 +241,17 @@ Result<Bytes> SnapshotLayout::read(std::span<const StoredPage> wanted) const {
 Bytes SnapshotLayout::root_page() const {
   Bytes blocks;
   const Chain chain = append_preamble(blocks, kSnapshotFormat, guest.value, 0);
-  append_block(blocks, chain,
-               root.cold.ref.hash.is_zero() ? encode(root) : encode(root, root.cold));
+  Bytes payload = encode(root);
+  if (!root.cold.ref.hash.is_zero() || root.patch_pages > 0) encode_to(payload, root.cold);
+  if (root.patch_pages > 0) encode_to(payload, root.patch_pages);
+  append_block(blocks, chain, payload);
   TERCET_CHECK(blocks.size() <= kPageSize);
   return padded(blocks);
 }
 
 Bytes SnapshotLayout::remembered(size_t depth, size_t at) const {
   if (depth > 0) return page_of(entries_in(levels[depth - 1], at));
+  if (at >= root.pages + core().size()) return patches.page_of(levels[0][at].id);
   if (at < root.pages || spare_core.empty()) return {};
   return padded(spare_core.view().substr((at - root.pages) * kPageSize, kPageSize));
 }
@@ -212,6 +259,7 @@ Bytes SnapshotLayout::remembered(size_t depth, size_t at) const {
 SnapshotDraft::SnapshotDraft(SharedLayout base)
     : base_(std::move(base)),
       next_slot_(kRootSlots),
+      patches_(base_->patches),
       core_(base_->core().begin(), base_->core().end()),
       core_size_(base_->root.core_size),
       spare_core_(base_->spare_core) {
@@ -228,9 +276,67 @@ void SnapshotDraft::keep_clear_of(const SnapshotLayout& layout) {
   }
 }
 
-void SnapshotDraft::forget_change(PageId id) {
-  const auto earlier = changed_.extract(id);
-  if (earlier && earlier.mapped().slot != kNowhere) freed_.insert(earlier.mapped().slot);
+void SnapshotDraft::allow_patches(bool is_allowed) {
+  const size_t least =
+      std::max(kLeastChangeForPatches, base_->pages().size() / kMostPagesPerChange);
+  may_patch_ = is_allowed && base_->pages_changed >= least;
+}
+
+// The groups take turns, so that each snapshot writes about as much.
+bool SnapshotDraft::must_lose_its_patch(uint32_t slot) const {
+  return (slot / SlotPatches::kSlotsInGroup + base_->root.number) % kLongestLifeOfPatch == 0 &&
+         base_->patches.has(slot);
+}
+
+const StoredPage* SnapshotDraft::find_in_base(PageId id) const {
+  const std::span pages = base_->pages();
+  const auto found = std::ranges::lower_bound(pages, id, {}, &StoredPage::id);
+  return found != pages.end() && found->id == id ? &*found : nullptr;
+}
+
+void SnapshotDraft::note_change(const StoredPage& page) {
+  const StoredPage* in_base = find_in_base(page.id);
+  const uint32_t slot_in_base = in_base ? in_base->slot : kNowhere;
+  if (in_base && page.slot != slot_in_base) patches_.drop(slot_in_base);
+  StoredPage& noted = changed_.try_emplace(page.id, StoredPage{.slot = kNowhere}).first->second;
+  if (noted.slot != kNowhere && noted.slot != slot_in_base) freed_.insert(noted.slot);
+  noted = page;
+}
+
+// A guest that rewrites whole pages should not pay for reading each. So once no page of a delta
+// could be patched, only one of each further delta is tried, until that succeeds.
+std::vector<bool> SnapshotDraft::patch_where_possible(const Delta& delta) {
+  std::vector<bool> is_patched(delta.pages.size());
+  if (!may_patch_) return is_patched;
+  // Of a page that comes twice the later must count, though it is written and the earlier is not.
+  const std::set<PageId> distinct(delta.pages.begin(), delta.pages.end());
+  if (distinct.size() < delta.pages.size()) return is_patched;
+
+  StoredPages tried;
+  std::vector<size_t> places;
+  for (size_t at = 0; at < delta.pages.size() && (tries_all_pages_ || tried.empty()); ++at) {
+    const StoredPage* in_base = find_in_base(delta.pages[at]);
+    if (!in_base || must_lose_its_patch(in_base->slot) || is_zero_page(&delta.data[at * kPageSize]))
+      continue;
+    tried.push_back(*in_base);
+    places.push_back(at);
+  }
+  // What cannot be read is written whole, and so is no longer needed.
+  const Result<Bytes> old = read_patched(*base_, tried);
+  if (!old || tried.empty()) return is_patched;
+
+  tries_all_pages_ = false;
+  for (size_t each = 0; each < tried.size(); ++each) {
+    const auto [id, slot, old_checksum] = tried[each];
+    const ByteView before = ByteView(*old).substr(each * kPageSize, kPageSize);
+    const ByteView after = ByteView(delta.data).substr(places[each] * kPageSize, kPageSize);
+    if (checksum(before) != old_checksum || !patches_.patch(slot, base_->patches, before, after))
+      continue;
+    of_patched_.note(slot, after);
+    note_change({id, slot, checksum(after)});
+    is_patched[places[each]] = tries_all_pages_ = true;
+  }
+  return is_patched;
 }
 
 uint32_t SnapshotDraft::take_slot() {
@@ -261,18 +367,20 @@ Result<> SnapshotDraft::add(const Delta& delta) {
     return fail("a delta names {} pages and holds {} bytes", delta.pages.size(), delta.data.size());
   }
   if (!delta.core.empty()) TERCET_TRY(add_core(delta.core));
-  // The pages between one page of zeros and the next are written together.
+  const std::vector<bool> is_patched = patch_where_possible(delta);
+  const auto needs_a_slot = [&](size_t at) {
+    return !is_patched[at] && !is_zero_page(&delta.data[at * kPageSize]);
+  };
+  // The pages between one that needs no slot and the next are written together.
   for (size_t first = 0, end = 0; first < delta.pages.size(); first = ++end) {
     StoredPages run;
-    for (; end < delta.pages.size() && !is_zero_page(&delta.data[end * kPageSize]); ++end) {
+    for (; end < delta.pages.size() && needs_a_slot(end); ++end) {
       run.push_back({.id = delta.pages[end]});
     }
     TERCET_TRY(write(run, ByteView(delta.data).substr(first * kPageSize)));
-    if (end < delta.pages.size()) run.push_back({.id = delta.pages[end], .slot = kNowhere});
-    for (const StoredPage& page : run) {
-      forget_change(page.id);
-      changed_[page.id] = page;
-    }
+    if (end < delta.pages.size() && !is_patched[end])
+      run.push_back({.id = delta.pages[end], .slot = kNowhere});
+    for (const StoredPage& page : run) note_change(page);
   }
   return {};
 }
@@ -306,6 +414,38 @@ PageSum SnapshotDraft::sum() const {
   return sum;
 }
 
+// Of the pages that have not changed. A damaged one stays where it is, for the scrubber to find.
+Result<> SnapshotDraft::write_out_old_patches() {
+  if (base_->patch_pages().empty()) return {};
+  for (StoredPage page : base_->pages()) {
+    if (!must_lose_its_patch(page.slot) || changed_.contains(page.id)) continue;
+    const Result<Bytes> content = base_->read({&page, 1});
+    if (!content || base_->secret_checksums->rules_out(page.slot, *content)) continue;
+    TERCET_TRY(write({&page, 1}, *content));
+    note_change(page);
+  }
+  return {};
+}
+
+// Returns the entries of all the pages of patches. One that has not changed stays where it is.
+Result<StoredPages> SnapshotDraft::write_patches() {
+  const std::span old = base_->patch_pages();
+  StoredPages kept, changed, all;
+  Bytes content;
+  for (const uint32_t group : patches_.groups()) {
+    const auto found = std::ranges::lower_bound(old, group, {}, &StoredPage::id);
+    if (patches_.is_same_in(base_->patches, group)) {
+      kept.push_back(*found);
+    } else {
+      changed.push_back({.id = group});
+      content += patches_.page_of(group);
+    }
+  }
+  TERCET_TRY(write(changed, content));
+  std::ranges::merge(kept, changed, std::back_inserter(all), {}, &StoredPage::id, &StoredPage::id);
+  return all;
+}
+
 // Returns the level above it.
 Result<StoredPages> SnapshotDraft::write_level(const StoredPages& level, size_t depth) {
   StoredPages above;
@@ -324,9 +464,13 @@ Result<StoredPages> SnapshotDraft::write_level(const StoredPages& level, size_t 
 
 Result<SnapshotLayout> SnapshotDraft::seal(const Checkpoint& checkpoint,
                                            const cold::SharedVersion& cold) {
+  const size_t pages_changed = changed_.size();
+  TERCET_TRY(write_out_old_patches());
   SnapshotLayout next{.file = base_->file,
                       .guest = base_->guest,
                       .key = base_->key,
+                      .patches = patches_,
+                      .pages_changed = pages_changed,
                       .spare_core = spare_core_,
                       .secret_checksums = base_->secret_checksums};
   StoredPages& all = next.levels[0] = merge_pages();
@@ -335,6 +479,10 @@ Result<SnapshotLayout> SnapshotDraft::seal(const Checkpoint& checkpoint,
   const bool wraps = next.root.number == 0;
   if (wraps) next.root.number = kRootSlots;
   all.insert(all.end(), core_.begin(), core_.end());
+  const Result<StoredPages> patch_pages = write_patches();
+  TERCET_TRY(patch_pages);
+  all.insert(all.end(), patch_pages->begin(), patch_pages->end());
+  next.root.patch_pages = patch_pages->size();
   while (next.levels.back().size() > kEntriesInRoot) {
     auto above = write_level(next.levels.back(), next.levels.size() - 1);
     TERCET_TRY(above);
@@ -348,6 +496,7 @@ Result<SnapshotLayout> SnapshotDraft::seal(const Checkpoint& checkpoint,
   }
   TERCET_TRY(next.file->sync());
   TERCET_TRY(write_root(next));
+  next.secret_checksums->note(of_patched_);
   if (wraps) {
     TERCET_TRY(next.file->write(offset_of(base_->root_slot()), Bytes(kPageSize, '\0')));
     TERCET_TRY(next.file->sync());

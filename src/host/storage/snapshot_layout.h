@@ -6,7 +6,9 @@
 // a new page goes to a slot that no snapshot uses any more. Nothing is copied or deleted.
 //
 //   slot 0, 1     the roots of the last two snapshots, written in turn
-//   slot 2, ...   pages of the state, pages of the core, and pages of the index, in any order
+//   slot 2, ...   pages of the state, of the core, of patches and of the index, in any order
+//
+// A page of the state that has changed in a few words only may keep its slot: see slot_patches.h.
 //
 // The index lists each page with its slot and its checksum. A root holds up to 128 such entries. A
 // longer list is stored in pages of 256, which are listed in turn, until the list fits. A page of
@@ -15,7 +17,7 @@
 // Invariants:
 //
 //   1. No slot is written while the newest root, or any reader, can reach it, except to put back
-//      the very bytes that it should hold.
+//      the very bytes that it should hold, but for the words that its patch covers.
 //   2. All that a root reaches is durable before the root is written.
 #pragma once
 
@@ -35,6 +37,7 @@
 #include "host/storage/block.h"
 #include "host/storage/replica_key.h"
 #include "host/storage/secret_checksums.h"
+#include "host/storage/slot_patches.h"
 
 namespace tercet::storage {
 
@@ -42,7 +45,8 @@ constexpr FileKind kSnapshotFormat{"TercetSn", 5};
 constexpr uint32_t kRootSlots = 2;
 
 struct StoredPage {
-  PageId id = 0;  // Of a page of the core or the index, its position there.
+  // Of a page of the core or the index, its position there. Of a page of patches, its group.
+  PageId id = 0;
   uint32_t slot = 0;
   uint64_t checksum = 0;
 
@@ -65,7 +69,9 @@ struct SnapshotRoot {
   uint32_t core_size = 0;
   uint32_t pages = 0;  // Of the state.
   StoredPages top;     // The last level of the index.
-  ColdRoot cold;       // It is written after the others, and only if there are such pages.
+  // These two are written after the others, and only as far as the last that is in use.
+  ColdRoot cold;
+  uint32_t patch_pages = 0;
 
   TERCET_FIELDS(number, checkpoint, core_size, pages, top)
 };
@@ -81,8 +87,13 @@ struct SnapshotLayout {
 
   // In order of their ids. A page of zeros is left out.
   std::span<const StoredPage> pages() const { return std::span(levels[0]).first(root.pages); }
-  std::span<const StoredPage> core() const { return std::span(levels[0]).subspan(root.pages); }
-  uint64_t live_bytes() const { return levels[0].size() * kPageSize; }
+  std::span<const StoredPage> core() const {
+    return std::span(levels[0]).first(levels[0].size() - root.patch_pages).subspan(root.pages);
+  }
+  std::span<const StoredPage> patch_pages() const {
+    return std::span(levels[0]).last(root.patch_pages);
+  }
+  uint64_t live_bytes() const { return (pages().size() + core().size()) * kPageSize; }
   // Fails if any is damaged.
   Result<Bytes> read(std::span<const StoredPage> wanted) const;
   uint32_t root_slot() const { return root.number % kRootSlots; }
@@ -96,8 +107,11 @@ struct SnapshotLayout {
   SharedKey key;  // Under which `file` encrypts.
   SnapshotRoot root;
   cold::SharedVersion cold;  // Keeps the root's cold pages. Null if there are none.
-  // The first lists pages() and then core(). Each further one lists the pages of the one before.
+  // The first lists pages(), core() and patch_pages(). Each further one lists the pages of the one
+  // before.
   std::vector<StoredPages> levels{1};
+  SlotPatches patches;
+  size_t pages_changed = 0;  // Since the snapshot before it. Zero if this one was found on opening.
   // Unless it is large. A replica could not give it again, for its clock has moved on.
   SharedBytes spare_core;
   // Shared by all snapshots of the file, and only for the thread that writes it.
@@ -117,6 +131,8 @@ class SnapshotDraft {
   void rebase(SharedLayout base) { base_ = std::move(base); }
   // While a guest waits for it, its pages do not wait for the gaps between the log's commits.
   void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
+  // A page that is patched goes on relying on its slot, so a damaged file must not allow it.
+  void allow_patches(bool is_allowed);
   Result<> add(const Delta& delta);
   PageSum sum() const;
   // Durably makes it the file's snapshot.
@@ -125,7 +141,13 @@ class SnapshotDraft {
 
  private:
   uint32_t take_slot();
-  void forget_change(PageId id);
+  void note_change(const StoredPage& page);
+  const StoredPage* find_in_base(PageId id) const;
+  // Says which of its pages need not be written.
+  std::vector<bool> patch_where_possible(const Delta& delta);
+  bool must_lose_its_patch(uint32_t slot) const;
+  Result<> write_out_old_patches();
+  Result<StoredPages> write_patches();
   // `content` has a page for each of `pages`, whose slots and checksums this fills in.
   Result<> write(std::span<StoredPage> pages, ByteView content);
   Result<> add_core(ByteView core);
@@ -137,6 +159,10 @@ class SnapshotDraft {
   uint32_t next_slot_;          // All before it are taken.
   std::set<uint32_t> freed_;    // But for these.
   std::map<PageId, StoredPage> changed_;
+  SlotPatches patches_;
+  SecretChecksums of_patched_;  // The base keeps its own for those slots, until the seal.
+  bool may_patch_ = false;
+  bool tries_all_pages_ = true;
   bool is_urgent_ = false;
   bool has_own_core_ = false;
   StoredPages core_;
