@@ -51,17 +51,6 @@ size_t length_of_run(std::span<const StoredPage> pages) {
   return length;
 }
 
-// In slices, so that a commit of the log waits for one at most.
-Result<> write_and_push(File& file, uint64_t offset, ByteView pages) {
-  while (!pages.empty()) {
-    const ByteView slice = take_prefix(pages, 32 * kPageSize);
-    TERCET_TRY(file.write(offset, slice));
-    TERCET_TRY(file.push(offset, slice.size()));
-    offset += slice.size();
-  }
-  return {};
-}
-
 Result<> write_root(const SnapshotLayout& layout) {
   TERCET_TRY(layout.file->write(offset_of(layout.root_slot()), layout.root_page()));
   return layout.file->sync();
@@ -345,6 +334,21 @@ uint32_t SnapshotDraft::take_slot() {
   return next_slot_++;
 }
 
+// In slices, so that a commit of the log waits for one at most. Each slice waits in the disk's
+// queue, which takes 4 ms when that is crowded. Slices of 128 KiB then paused a guest of 48 MiB for
+// 1.6 s, so these are four times as large.
+Result<> SnapshotDraft::write_urgently(uint64_t offset, ByteView pages) {
+  constexpr size_t kSlice = 512 << 10;
+  while (!pages.empty()) {
+    const ByteView part = take_prefix(pages, kSlice - unpushed_);
+    TERCET_TRY(base_->file->write(offset, part));
+    offset += part.size();
+    unpushed_ = (unpushed_ + part.size()) % kSlice;
+    if (unpushed_ == 0) TERCET_TRY(base_->file->push(0, offset));
+  }
+  return {};
+}
+
 Result<> SnapshotDraft::write(std::span<StoredPage> pages, ByteView content) {
   for (size_t at = 0; at < pages.size(); ++at) {
     pages[at].slot = take_slot();
@@ -356,8 +360,7 @@ Result<> SnapshotDraft::write(std::span<StoredPage> pages, ByteView content) {
     length = length_of_run(pages.subspan(at));
     const ByteView run = content.substr(at * kPageSize, length * kPageSize);
     const uint64_t offset = offset_of(pages[at].slot);
-    TERCET_TRY(is_urgent_ ? write_and_push(*base_->file, offset, run)
-                          : base_->file->trickle(offset, run));
+    TERCET_TRY(is_urgent_ ? write_urgently(offset, run) : base_->file->trickle(offset, run));
   }
   return {};
 }

@@ -150,6 +150,7 @@ class SnapshotDraft {
   Result<StoredPages> write_patches();
   // `content` has a page for each of `pages`, whose slots and checksums this fills in.
   Result<> write(std::span<StoredPage> pages, ByteView content);
+  Result<> write_urgently(uint64_t offset, ByteView pages);
   Result<> add_core(ByteView core);
   StoredPages merge_pages() const;
   Result<StoredPages> write_level(const StoredPages& level, size_t depth);
@@ -164,6 +165,7 @@ class SnapshotDraft {
   bool may_patch_ = false;
   bool tries_all_pages_ = true;
   bool is_urgent_ = false;
+  size_t unpushed_ = 0;  // Of what was written urgently.
   bool has_own_core_ = false;
   StoredPages core_;
   uint32_t core_size_;

@@ -354,6 +354,31 @@ TEST_F(SnapshotFileTest, AnotherFormatVersionIsAClearError) {
 }
 
 // The step that fails may be the root's own sync, which leaves that root in the page cache alone.
+// Keeps nothing, and notes how much each wait for the disk was for.
+struct PushCounter final : File {
+  Result<uint64_t> size() override { return 0; }
+  Result<> read(uint64_t, std::span<char>) override { return fail("it keeps nothing"); }
+  Result<> write(uint64_t, ByteView bytes) override { return unpushed += bytes.size(), Result<>(); }
+  Result<> push(uint64_t, uint64_t) override {
+    pushes.push_back(std::exchange(unpushed, 0));
+    return {};
+  }
+  Result<> truncate(uint64_t) override { return {}; }
+  Result<> sync() override { return {}; }
+
+  size_t unpushed = 0;
+  std::vector<size_t> pushes;
+};
+
+TEST(AnUrgentSnapshot, WaitsForTheDiskOnceForEachHalfMebibyteHoweverSmallItsPieces) {
+  const auto file = std::make_shared<PushCounter>();
+  SnapshotDraft draft(std::make_shared<SnapshotLayout>(SnapshotLayout{.file = file}));
+  draft.set_urgent(true);
+  for (PageId first = 0; first < 1000; first += 10)
+    ASSERT_TRUE(draft.add(make_delta('a', first, 10)));
+  EXPECT_EQ(file->pushes, std::vector<size_t>(8, 512 << 10));
+}
+
 TEST(SnapshotCrashTest, WhatAnOpeningFindsIsDurable) {
   const Delta delta = make_delta('a', 0, 3);
   for (uint64_t seed = 0; seed < 100; ++seed) {
