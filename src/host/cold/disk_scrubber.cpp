@@ -18,11 +18,11 @@ void DiskScrubber::stop() {
   lifetime_.renew();
 }
 
-uint64_t DiskScrubber::bytes_per_second() const {
+bool DiskScrubber::yields() const {
   constexpr Duration kSteadySyncPeriod = 20ms;
   const auto syncs = static_cast<int64_t>(count_log_syncs_() - syncs_before_round_);
   const bool is_log_busy = syncs > (loop_.now() - round_began_) / kSteadySyncPeriod;
-  return is_log_busy && read_in_round_ > kShortRound ? kBytesPerSecondBesideALog : kBytesPerSecond;
+  return is_log_busy && read_in_round_ > kShortRound;
 }
 
 void DiskScrubber::step() {
@@ -39,9 +39,11 @@ void DiskScrubber::step() {
   next(lifetime_.guard([this, began](uint64_t bytes_read, bool is_finished) {
     if (is_finished) files_.pop_front();
     read_in_round_ += bytes_read;
-    const Duration reading(
-        static_cast<int64_t>(Duration(1s).count() * bytes_read / bytes_per_second()));
-    timer_->set(std::max(began + reading, files_.empty() ? round_began_ + kPeriod : began));
+    const uint64_t rate = yields() ? kBytesPerSecondBesideALog : kBytesPerSecond;
+    const RealTime paid_for =
+        began + Duration(static_cast<int64_t>(Duration(1s).count() * bytes_read / rate));
+    if (!files_.empty()) return timer_->set(paid_for);
+    timer_->set(std::max(paid_for + (yields() ? kRestBesideALog : 0s), round_began_ + kPeriod));
   }));
 }
 

@@ -30,7 +30,11 @@ class DiskScrubber {
   // down to the pace that docs/formats.md promises.
   static constexpr uint64_t kShortRound = 16 << 20;
   static constexpr uint64_t kBytesPerSecondBesideALog = 4 << 20;
+  // That promise adds the time of a round to the minute. So after a round that has yielded, most of
+  // the period is still free for the log.
+  static constexpr Duration kRestBesideALog = 20s;
 
+  // A step that leaves out what need not be read yet may count it all the same.
   using Done = std::function<void(uint64_t bytes_read, bool is_finished)>;
   // Checks the next part of one file. It is called until it has finished.
   using Step = std::function<void(const Done&)>;
@@ -42,7 +46,7 @@ class DiskScrubber {
 
  private:
   void step();
-  uint64_t bytes_per_second() const;
+  bool yields() const;
 
   Loop& loop_;
   const std::function<std::vector<Step>()> list_files_;

@@ -156,11 +156,12 @@ void GroupLog::commit(Ticket oldest_needed) {
     first_needed = segments_.front().segment;
   }
 
-  const bool aged = loop_.now() - segment_since_ > kMaxSegmentAge ||
+  const bool aged = segments_.empty() || loop_.now() - segments_.back().begun > kMaxSegmentAge ||
                     (is_damaged() && segments_.back().segment == damaged_);
   committing_ = true;
   ++syncs_;
-  bytes_written_ += begun_block().size() - storage::kBlockHeaderSize;
+  const size_t size = begun_block().size() - storage::kBlockHeaderSize;
+  bytes_written_ += size;
   block_.swap(*committed_);
   block_.clear();
   if (block_.capacity() > kMaxKeptBuffer) block_.shrink_to_fit();
@@ -173,13 +174,15 @@ void GroupLog::commit(Ticket oldest_needed) {
         if (aged) log->end_segment();
         return log->commit_in_place(*block);
       },
-      lifetime_.guard([this, first_needed, ticket = ticket_++](Result<storage::Segment> segment) {
-        if (!segment) return handler_.on_failure(segment.error());
-        committing_ = false;
-        note_segment(*segment, ticket);
-        handler_.on_synced(ticket);
-        if (first_needed) discard_before(*first_needed);
-      }));
+      lifetime_.guard(
+          [this, first_needed, size, ticket = ticket_++](Result<storage::Segment> segment) {
+            if (!segment) return handler_.on_failure(segment.error());
+            committing_ = false;
+            note_segment(*segment, ticket);
+            segments_.back().size += size;
+            handler_.on_synced(ticket);
+            if (first_needed) discard_before(*first_needed);
+          }));
 }
 
 // Apart from the commit, whose outputs would otherwise wait for it.
@@ -193,8 +196,17 @@ void GroupLog::discard_before(storage::Segment first_needed) {
 
 void GroupLog::note_segment(storage::Segment segment, Ticket ticket) {
   if (!segments_.empty() && segments_.back().segment == segment) return;
-  segments_.push_back({segment, ticket});
-  segment_since_ = loop_.now();
+  segments_.push_back({segment, ticket, loop_.now()});
+}
+
+// A busy log discards most segments within half a minute, and to read them first would add a third
+// to its traffic. Damage here is mended at once, with no wait for a snapshot. So a large segment
+// may be left for one period, and is still found within the minute.
+std::optional<uint64_t> GroupLog::size_if_too_young_to_scrub(storage::Segment segment) const {
+  const auto found = std::ranges::find(segments_, segment, &SegmentStart::segment);
+  const bool is_young = found != segments_.end() && found->size >= segment_size_ / 2 &&
+                        loop_.now() - found->begun < DiskScrubber::kPeriod;
+  return is_young ? std::optional(found->size) : std::nullopt;
 }
 
 GroupLog::Ticket GroupLog::overdue_before(size_t live_bytes) const {
@@ -216,6 +228,7 @@ std::vector<DiskScrubber::Step> GroupLog::scrubs(const Task& on_damage) {
                         opened = std::make_shared<Scrub>()](const DiskScrubber::Done& done) {
       if (segment < segments_.front().segment) return done(0, true);
       if (*opened) return scrub(*opened, on_damage, done);
+      if (const auto size = size_if_too_young_to_scrub(segment)) return done(*size, true);
       offload(
           loop_, Lane::kLog, [log = log_, segment] { return log->scrub(segment); },
           lifetime_.guard([opened, done](Scrub scrub) {

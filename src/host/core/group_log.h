@@ -84,6 +84,8 @@ class GroupLog {
   struct SegmentStart {
     storage::Segment segment;
     Ticket first;
+    RealTime begun;
+    uint64_t size = 0;  // Of the blocks that this process has written there.
   };
 
   template <class RecordKind, class Record>
@@ -91,6 +93,7 @@ class GroupLog {
   void discard_before(storage::Segment first_needed);
   void scrub(const std::shared_ptr<storage::SegmentScrub>& scrub, const Task& on_damage,
              const DiskScrubber::Done& done);
+  std::optional<uint64_t> size_if_too_young_to_scrub(storage::Segment segment) const;
   void note_segment(storage::Segment segment, Ticket ticket);
 
   Loop& loop_;
@@ -98,7 +101,6 @@ class GroupLog {
   const Handler handler_;
   std::shared_ptr<storage::WriteAheadLog> log_;
   std::deque<SegmentStart> segments_;
-  RealTime segment_since_;
   storage::Segment damaged_ = 0;  // The newest that was found so.
 
   Disk* disk_ = nullptr;

@@ -35,5 +35,50 @@ TEST(GroupLog, ReadsBackEncryptedRecordsOfEverySize) {
     EXPECT_TRUE(entries[index].inputs.view() == Bytes(kSizes[index - 1], 'x')) << index;
 }
 
+class ARottedSegment : public testing::Test {
+ protected:
+  static constexpr size_t kSegmentSize = 32 << 10;
+
+  void commit(size_t size) {
+    log.write({1}, protocol::Entry{.index = ++index, .inputs = SharedBytes(Bytes(size, 'x'))});
+    log.commit(0);
+    world.scheduler.run_until([&] { return !log.is_syncing(); }, 1min);
+  }
+  void write_segments_and_rot_the_first(size_t commits_in_first) {
+    ASSERT_TRUE(log.open(disk));
+    for (size_t count = 0; count < commits_in_first; ++count) commit(1000);
+    commit(kSegmentSize);
+    disk.rot(disk.list().value().at(0), 500);
+  }
+  bool is_found_by_a_round() {
+    for (const DiskScrubber::Step& step : log.scrubs([] {})) {
+      for (bool is_finished = false; !is_finished;) {
+        bool is_done = false;
+        step([&](uint64_t, bool finished) { is_done = true, is_finished = finished; });
+        world.scheduler.run_until([&] { return is_done; }, 1s);
+      }
+    }
+    return log.is_damaged();
+  }
+
+  sim::World world;
+  sim::Process process{world, "h1"};
+  sim::FakeDisk disk;
+  GroupLog log{process.loop, kSegmentSize, {.on_synced = [](GroupLog::Ticket) {}}};
+  Index index = 0;
+};
+
+TEST_F(ARottedSegment, OfABusyLogIsReadOnlyOnceItHasLastedAPeriod) {
+  write_segments_and_rot_the_first(30);
+  EXPECT_FALSE(is_found_by_a_round());
+  world.scheduler.run_for(DiskScrubber::kPeriod);
+  EXPECT_TRUE(is_found_by_a_round());
+}
+
+TEST_F(ARottedSegment, ThatHoldsLittleIsReadInTheNextRound) {
+  write_segments_and_rot_the_first(2);
+  EXPECT_TRUE(is_found_by_a_round());
+}
+
 }  // namespace
 }  // namespace tercet::host
