@@ -16,7 +16,7 @@
 
 #pragma once
 
-#include "gateway/archive/archive_window.h"
+#include "gateway/archive/archive_pace.h"
 #include "gateway/archive/epoch_claim.h"
 #include "gateway/requests/pending_requests.h"
 #include "protocol/follower/apply_cursor.h"
@@ -132,6 +132,7 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
   // The size of the set, if those followers are most of it.
   std::optional<size_t> find_quorum(const std::function<bool(const Follower&)>& counts) const;
   void hold_back_guest();
+  size_t most_kept_for(const Follower& follower, RealTime now) const;
   void trim();
   Duration lag(RealTime now) const;
 
@@ -155,7 +156,7 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
   Index awaited_through_ = 0;                    // By an output.
   archive::SavedEntries last_packed_;
   Index replayable_ = 0;
-  ArchiveWindow window_;
+  ArchivePace pace_;
   std::optional<RealTime> lagging_since_;  // When the entry after `replayable_` was seen.
   RealTime followed_at_ = loop_.now();     // By a quorum. Kept up only while the guest awaits that.
   RealTime revised_at_;

@@ -12,8 +12,9 @@ constexpr double kArchivedPerSecond = 1s / kBetweenArchivedRequests * kSlowArchi
 class PacedArchiver {
  public:
   // `speed` is a share of what the guest is sent.
-  PacedArchiver(sim::World& world, const std::string& name, const double& speed)
-      : process_(world, name), speed_(speed) {
+  PacedArchiver(sim::World& world, const std::string& name, const double& speed,
+                const Duration& commit_period)
+      : process_(world, name), speed_(speed), commit_period_(commit_period) {
     view_.starts = {{name, 1}};
     for (const char* peer : {"a1", "a2", "a3"}) {
       if (peer != name) view_.starts.push_back({peer, 1});
@@ -27,8 +28,6 @@ class PacedArchiver {
   bool has_met_a_gap() const { return has_met_a_gap_; }
 
  private:
-  static constexpr Duration kCommitPeriod = 50ms;
-
   void accept(std::unique_ptr<Link> link) {
     link_ = std::move(link);
     link_->start({std::bind_front(&PacedArchiver::on_frame, this), [] {}});
@@ -52,19 +51,21 @@ class PacedArchiver {
     link_->send(encode(asked_.succession, asked_.guest, asked_.epoch, message));
   }
   void commit() {
-    written_ =
-        unwritten_.empty() ? 0 : written_ + speed_ * kArchivedPerSecond * to_seconds(kCommitPeriod);
+    written_ = unwritten_.empty()
+                   ? 0
+                   : written_ + speed_ * kArchivedPerSecond * to_seconds(commit_period_);
     for (; !unwritten_.empty() && written_ >= unwritten_.front().weight; unwritten_.pop_front()) {
       const archive::SavedEntries& saved = unwritten_.front();
       written_ -= saved.weight;
       answer(archive::StoredLog{saved.last, saved.last_mac, saved.last});
     }
     if (unwritten_.empty()) written_ = 0;  // A disk cannot save up its idle time.
-    timer_->set(process_.loop.now() + kCommitPeriod);
+    timer_->set(process_.loop.now() + commit_period_);
   }
 
   sim::Process process_;
   const double& speed_;
+  const Duration& commit_period_;
   archive::SetView view_{.size = 3};
   std::unique_ptr<Listener> listener_;
   std::unique_ptr<Link> link_;
@@ -85,7 +86,8 @@ class SlowArchive : public Stage {
     if (!archive::goes_by_quorum(spec.format)) GTEST_SKIP() << "no guest depends on its archive";
     Stage::SetUp();
     call();
-    for (const char* name : {"a1", "a2", "a3"}) archivers.emplace_back(world, name, speed);
+    for (const char* name : {"a1", "a2", "a3"})
+      archivers.emplace_back(world, name, speed, commit_period);
     change([](Assignment& next) {
       next.archivers = {{"a1", "a1:1"}, {"a2", "a2:1"}, {"a3", "a3:1"}};
     });
@@ -101,17 +103,16 @@ class SlowArchive : public Stage {
     const int64_t count = span / kBetweenArchivedRequests;
     int64_t refused = 0;
     for (int64_t each = 0; each < count; ++each) {
-      refused += send("", Await::kReply, body_).verdict.has_value();
+      refused += send("", Await::kReply, body).verdict.has_value();
       world.scheduler.run_for(kBetweenArchivedRequests);
     }
     return 1 - static_cast<double>(refused) / count;
   }
 
   double speed = 3;
+  Duration commit_period = 50ms;
   std::deque<PacedArchiver> archivers;
-
- private:
-  const Bytes body_ = Bytes(kSlowArchiveBody, 'x');
+  Bytes body = Bytes(kSlowArchiveBody, 'x');
 };
 
 TEST_F(SlowArchive, LetsTheGuestServeWhatItCanTakeAndAllOnceItIsQuickAgain) {
@@ -134,6 +135,41 @@ TEST_F(SlowArchive, RefusesNothingForAHiccupOrAfterIt) {
   EXPECT_EQ(share_served(8s), 1);
   speed = 3;
   EXPECT_EQ(share_served(6s), 1);
+}
+
+TEST_F(SlowArchive, ServesAnEvenShareThoughItConfirmsOnlyOnceASecond) {
+  speed = 0.5;
+  commit_period = 1s;
+  share_served(8s);
+  for (int period = 0; period < 40; ++period) {
+    const double served = share_served(200ms);
+    EXPECT_GT(served, 0.25) << period;
+    EXPECT_LT(served, 0.75) << period;
+  }
+  EXPECT_LT(report().archive.value.lag, 4s + commit_period);
+}
+
+TEST_F(SlowArchive, NeverReachesTheLongestLagAtAThirdOfTheLoad) {
+  speed = 1.0 / 3;
+  double served = 0;
+  for (int period = 0; period < 40; ++period) {
+    served = share_served(500ms);
+    EXPECT_GT(served, speed / 2) << period;
+    EXPECT_LT(report().archive.value.lag, 9s) << period;
+  }
+  EXPECT_NEAR(served, speed, 0.05);
+}
+
+TEST_F(SlowArchive, AGuestNearItsBandwidthIsServedForTenSecondsOfSilenceAndLosesNoLog) {
+  body.resize(kSlowArchiveBody * 3);
+  speed = 0;
+  EXPECT_EQ(share_served(9500ms), 1);
+  share_served(1s);
+  EXPECT_EQ(share_served(1s), 0);
+  speed = 20;
+  share_served(3s);
+  EXPECT_EQ(share_served(1s), 1);
+  EXPECT_TRUE(std::ranges::none_of(archivers, &PacedArchiver::has_met_a_gap));
 }
 
 }  // namespace
