@@ -15,6 +15,8 @@ constexpr size_t kLargestKeptBlock = 4 << 20;
 // Busy guests' batches arrive together, after a tick. More writes at once would delay the logs of
 // hosts that share the disk. See journal/an-archiver-that-writes-once.md.
 constexpr size_t kFilesSyncedAtOnce = 2;
+// To write so many large batches again takes longer than one more sync.
+constexpr size_t kBatchesWorthASync = 4;
 
 using OpenFiles = std::map<std::string, std::shared_ptr<EntryFile>>;
 
@@ -204,16 +206,32 @@ void ArchiveStore::file_batch(AppendEntries appended) {
 }
 
 // The waiting batches are the last of the run's entries, since later ones join them.
-void ArchiveStore::sync_filing(GuestId succession) {
-  GuestFiling& filing = filings_.at(succession);
+std::shared_ptr<EntryFile> ArchiveStore::give_to_file(GuestId succession,
+                                                      std::deque<WaitingBatch>& batches) {
+  const auto first = std::ranges::partition_point(
+      batches, [](const WaitingBatch& batch) { return !batch.filed.file.empty(); });
+  const std::ranges::subrange fresh(first, batches.end());
   auto [name, entries] = catalog_.file_entries(succession, names_of_logs());
-  TERCET_CHECK(entries.size() >= filing.batches.size());
+  TERCET_CHECK(entries.size() >= fresh.size());
   const std::shared_ptr<EntryFile> file = open_file(name);
-  uint64_t record = file->add(std::move(entries)) - filing.batches.size();
-  for (WaitingBatch& batch : filing.batches) {
+  uint64_t record = file->add(std::move(entries)) - fresh.size();
+  for (WaitingBatch& batch : fresh) {
     batch.filed.file = name;
     batch.filed.record = record++;
   }
+  return file;
+}
+
+void ArchiveStore::write_reference(WaitingBatch& batch) {
+  names_new_files_ |= named_in_journal_.insert(batch.filed.file).second;
+  batch.filed.appended.saved.packed = {};
+  write(std::move(batch.filed));
+  std::ranges::move(batch.awaiting, std::back_inserter(awaiting_sync_));
+}
+
+void ArchiveStore::sync_filing(GuestId succession) {
+  GuestFiling& filing = filings_.at(succession);
+  const std::shared_ptr<EntryFile> file = give_to_file(succession, filing.batches);
   const Task go_on = filing.lifetime.guard(
       [this, succession, batches = filing.batches.size()] { on_filed(succession, batches); });
   waiting_file_syncs_.push_back({file, go_on});
@@ -239,13 +257,7 @@ void ArchiveStore::start_file_syncs() {
 void ArchiveStore::on_filed(GuestId succession, size_t batches) {
   TERCET_PROBE("archiver: wrote entries only to their own file");
   std::deque<WaitingBatch>& waiting = filings_.at(succession).batches;
-  for (; batches > 0; --batches, waiting.pop_front()) {
-    FiledEntries& filed = waiting.front().filed;
-    names_new_files_ |= named_in_journal_.insert(filed.file).second;
-    filed.appended.saved.packed = {};
-    write(std::move(filed));
-    std::ranges::move(waiting.front().awaiting, std::back_inserter(awaiting_sync_));
-  }
+  for (; batches > 0; --batches, waiting.pop_front()) write_reference(waiting.front());
   if (!waiting.empty()) return sync_filing(succession);
   filings_.erase(succession);
 }
@@ -253,8 +265,16 @@ void ArchiveStore::on_filed(GuestId succession, size_t batches) {
 void ArchiveStore::hurry(GuestId succession) {
   const auto filing = filings_.extract(succession);
   if (!filing) return;
+  std::deque<WaitingBatch>& batches = filing.mapped().batches;
+  size_t bytes = 0;
+  for (const WaitingBatch& batch : batches) bytes += batch.filed.appended.saved.packed.bytes.size();
+  if (bytes >= kBatchesWorthASync * options_.least_filed) {
+    hurried_files_.push_back(give_to_file(succession, batches));
+    for (WaitingBatch& batch : batches) write_reference(batch);
+    return;
+  }
   TERCET_PROBE("archiver: did not wait for a guest's own file");
-  for (WaitingBatch& batch : filing.mapped().batches) {
+  for (WaitingBatch& batch : batches) {
     filed_bytes_ -= batch.filed.appended.saved.packed.bytes.size();
     write(std::move(batch.filed.appended));
     std::ranges::move(batch.awaiting, std::back_inserter(awaiting_sync_));
@@ -343,8 +363,10 @@ void ArchiveStore::commit() {
       loop_, Lane::kLog,
       [journal = journal_, mark = mark_, number = last_block_, &disk = disk_, key = key_,
        cipher = cipher(), block = committed_, syncs_names = std::exchange(names_new_files_, false),
+       files = std::exchange(hurried_files_, {}),
        first_needed = first_needed_segment_]() -> Result<storage::Segment> {
         TERCET_TRY(journal->discard_before(first_needed));
+        for (const std::shared_ptr<EntryFile>& file : files) TERCET_TRY(file->sync());
         if (syncs_names) TERCET_TRY(disk.sync_names());
         if (block->empty()) return 0;
         const Result<storage::Segment> segment = journal->commit(seal_block(key, *block, cipher));

@@ -14,7 +14,9 @@
 // That writes an entry twice, which costs less than a sync for each quiet guest. A large batch is
 // worth a sync of its own, so it is *filed*: appended to its guest's next closed file at once. The
 // journal is then told only where it lies. Only that guest's next entries wait for the file. Any
-// other change or answer that must follow the batch has it written to the journal after all.
+// other change or answer that must follow the batch has it written to the journal after all. But if
+// many batches wait, the journal's next commit syncs their file instead. An archiver that is behind
+// would otherwise write everything twice, and never catch up.
 
 #pragma once
 
@@ -51,7 +53,7 @@ class ArchiveStore {
   const Catalog& catalog() const { return catalog_; }
   // A file that it names must have been finished.
   void record(CatalogChange change);
-  // That guest's entries go to the journal now, if they still wait for their file.
+  // The next commit makes that guest's entries durable, if they still wait for their file.
   void hurry(GuestId succession);
   // Those of one succession, from one peer each. It records whatever they add.
   void take_standings(std::span<const Standing> of_peers);
@@ -126,6 +128,8 @@ class ArchiveStore {
 
   bool is_worth_filing(const AppendEntries& appended) const;
   void file_batch(AppendEntries appended);
+  std::shared_ptr<EntryFile> give_to_file(GuestId succession, std::deque<WaitingBatch>& batches);
+  void write_reference(WaitingBatch& batch);
   void sync_filing(GuestId succession);
   void start_file_syncs();
   void on_filed(GuestId succession, size_t batches);
@@ -154,6 +158,7 @@ class ArchiveStore {
 
   Bytes unwritten_;
   const std::shared_ptr<Bytes> committed_ = std::make_shared<Bytes>();  // They take turns.
+  std::vector<std::shared_ptr<EntryFile>> hurried_files_;  // The unwritten block refers to them.
   bool names_new_files_ = false;
   std::vector<Task> before_commit_;
   std::vector<Task> awaiting_sync_;

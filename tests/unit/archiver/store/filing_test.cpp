@@ -106,6 +106,24 @@ TEST(Filing, ASlowFileDelaysNeitherAnotherGuestNorAHurriedBatch) {
   EXPECT_EQ(archive.confirmed[kBusy], 1u);
 }
 
+TEST(Filing, ABacklogIsWrittenOnceThoughAnotherChangeMustFollowIt) {
+  FiledArchive archive;
+  archive.process->loop.pace.bulk = 1000h;
+  for (int batch = 0; batch < 10; ++batch) {
+    archive.append(kBusy, kLargeBatch);
+    archive.world.scheduler.run_for(10ms);
+  }
+  archive.store->record(EndRun{kQuiet});
+  archive.world.scheduler.run_for(100ms);
+  EXPECT_EQ(archive.confirmed[kBusy], 10u);
+  EXPECT_LT(archive.bytes_in("log-"), kLargeBatch);
+
+  archive.lose_power();
+  EXPECT_FALSE(archive.store->was_damaged());
+  EXPECT_EQ(archive.run_of(kBusy).last, 10u);
+  EXPECT_TRUE(archive.close_and_read(kBusy) == archive.sent[kBusy]);
+}
+
 TEST(Filing, ManyBusyGuestsTakeTurnsSoOtherWorkDoesNotWaitForThemAll) {
   constexpr uint64_t kFirst = 10, kGuests = 24;
   FiledArchive archive;
@@ -155,12 +173,14 @@ TEST(Filing, AnArchiveThatLacksAFiledBatchStopsVouching) {
   }
 }
 
+// From seed 30 on the files are slow, so that backlogs form.
 TEST(Filing, WhatWasConfirmedOutlastsAnyLossOfPower) {
-  for (uint64_t seed = 0; seed < 30; ++seed) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
     SCOPED_TRACE(seed);
     sim::Random random(seed);
     FiledArchive archive(seed);
     for (int step = 0; step < 100; ++step) {
+      if (seed >= 30) archive.process->loop.pace.bulk = 200ms;
       const GuestId id = random.percent(70) ? kBusy : kQuiet;
       archive.append(id, random.percent(70) ? kLargeBatch : 100);
       if (random.percent(10)) archive.store->hurry(id);
