@@ -521,6 +521,29 @@ uint64_t busy_archiver_catches_up(uint64_t seed, bool tracing) {
   return run.narration.fingerprint();
 }
 
+uint64_t slow_archiver_puts_off_snapshots(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_setup_of_one_guest(seed);
+  setup.fleet.archivers = 1;
+  setup.fleet.archiver.snapshots = {.least_log = 128 << 10, .log_per_snapshot_byte = 0};
+  Simulation run(seed, tracing, setup);
+  Machine& archiver = *run.fleet.with_role(Role::kArchiver).front();
+  const archive::FeedServer::Counters& counters =
+      dynamic_cast<const ArchiverNode&>(*archiver.node).archiver().counters();
+  const auto count_snapshots = [&](Duration sync) {
+    archiver.node->process.loop.pace.log = sync;
+    const uint64_t before = counters.snapshots_stored;
+    send_burst(run, 1500, 20s);
+    run.pass(20s);
+    return counters.snapshots_stored - before;
+  };
+  const uint64_t slow = count_snapshots(200ms);
+  const uint64_t quick = count_snapshots(1ms);
+  if (slow == 0 || 2 * slow > quick)
+    run.narration.violation("the archiver stored {} snapshots while slow, and {} after", slow,
+                            quick);
+  return run.narration.fingerprint();
+}
+
 uint64_t archive_rots_before_a_stop(uint64_t seed, bool tracing) {
   Simulation::Setup setup = draw_archived_setup(seed);
   if (seed % 3 != 0) setup.fleet.archivers = 1;

@@ -34,6 +34,8 @@ uint64_t stop_finds_no_gateway(uint64_t seed, bool tracing);
 uint64_t replacement_is_disturbed(uint64_t seed, bool tracing);
 // An archiver whose feed or whose snapshots are slow fetches none of them twice.
 uint64_t busy_archiver_catches_up(uint64_t seed, bool tracing);
+// An archiver whose disk is slow renews its snapshots less often, but still renews them.
+uint64_t slow_archiver_puts_off_snapshots(uint64_t seed, bool tracing);
 // Every archiver's copy rots unnoticed, and the guest is then stopped or replaced.
 uint64_t archive_rots_before_a_stop(uint64_t seed, bool tracing);
 

@@ -99,6 +99,7 @@ class FeedServer {
   std::map<GuestId, Fetch> fetches_;
   std::map<GuestId, Unconfirmed> unconfirmed_;
   std::set<GuestId> to_report_;
+  RealTime behind_until_;  // Its disk has lately been slow to confirm entries.
   Counters counters_;
   Lifetime lifetime_;
 };

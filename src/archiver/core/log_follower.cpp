@@ -80,6 +80,12 @@ StoredLog LogFollower::status() const {
           is_prepared ? spec_.upgrade->to.number : 0};
 }
 
+bool LogFollower::can_put_off_snapshot() const {
+  const LogRun* own = run();
+  return own && wanted_snapshot(*own, parts_.store.catalog().best_range(*own),
+                                parts_.snapshots.stretch_when_behind) == 0;
+}
+
 // Only release 0.3.0 replays from such a base, and it cannot read the entries of format 6 that are
 // to follow. The catalog does not have a base's format, but no host of this release has an old one.
 bool LogFollower::may_predate_format_5(const ReplayBase& base) const {
@@ -87,8 +93,8 @@ bool LogFollower::may_predate_format_5(const ReplayBase& base) const {
          parts_.archiver_started <= parts_.loop.wall_time();
 }
 
-Index LogFollower::wanted_snapshot(const LogRun& run,
-                                   const std::optional<ReplayRange>& range) const {
+Index LogFollower::wanted_snapshot(const LogRun& run, const std::optional<ReplayRange>& range,
+                                   uint64_t stretch) const {
   if (run.bases.empty()) return std::max(run.first, Checkpoint{}.index + 1);
   const ReplayBase& newest = run.bases.back();
   if (const Index damaged = parts_.verifier.damaged_through(run);
@@ -109,10 +115,10 @@ Index LogFollower::wanted_snapshot(const LogRun& run,
   }
 
   const SnapshotPolicy& policy = parts_.snapshots;
-  const bool is_due = run.log_size_from(newest.checkpoint.index) >
-                          std::max(policy.least_log, policy.log_per_snapshot_byte * newest.size) ||
-                      run.ends_at() - newest.taken > policy.longest_replay ||
-                      may_predate_format_5(newest);
+  const bool is_due =
+      run.log_size_from(newest.checkpoint.index) >
+          stretch * std::max(policy.least_log, policy.log_per_snapshot_byte * newest.size) ||
+      run.ends_at() - newest.taken > policy.longest_replay || may_predate_format_5(newest);
   return is_due || parts_.cold.wants_fetch(succession_of(spec_)) ? newest.checkpoint.index + 1 : 0;
 }
 

@@ -14,6 +14,9 @@ struct SnapshotPolicy {
   uint64_t least_log = 128 << 20;
   uint64_t log_per_snapshot_byte = 4;
   Duration longest_replay = 10min;  // Of the guest's time.
+  // Snapshots add up to a quarter to an archiver's writes. While its disk is too slow for the logs,
+  // it lets them grow this many times as long.
+  uint64_t stretch_when_behind = 4;
 };
 
 class LogFollower {
@@ -41,6 +44,8 @@ class LogFollower {
 
   // It may be sent once all that has been recorded so far is durable.
   StoredLog status() const;
+  // The snapshot that status() wants would only shorten a replay, and is not yet overdue.
+  bool can_put_off_snapshot() const;
   // The one that this guest's entries go to. Null if there is none yet.
   const LogRun* run() const;
   // It has what was saved while it did not follow.
@@ -50,7 +55,8 @@ class LogFollower {
   void record_roster();
   void want_modules();
   bool may_predate_format_5(const ReplayBase& base) const;
-  Index wanted_snapshot(const LogRun& run, const std::optional<ReplayRange>& range) const;
+  Index wanted_snapshot(const LogRun& run, const std::optional<ReplayRange>& range,
+                        uint64_t stretch = 1) const;
 
   const Dependencies parts_;
   const Epoch epoch_;
