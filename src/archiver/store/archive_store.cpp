@@ -191,7 +191,7 @@ std::shared_ptr<EntryFile> ArchiveStore::open_file(const std::string& name) {
 
 // The last release cannot follow the journal's references.
 bool ArchiveStore::is_worth_filing(const AppendEntries& appended) const {
-  return catalog_.peers() && appended.saved.packed.bytes.size() >= options_.least_filed;
+  return catalog_.peers() && appended.saved.packed.plain_size() >= options_.least_filed;
 }
 
 // The write begins after this turn of the loop, in which the batch may yet be hurried.

@@ -3,9 +3,9 @@
 // The gateway packs it once for all of them. An archiver reads only the summary, and nothing
 // unpacks the entries until a replay.
 //
-// It is not compressed, though requests are much alike. A client could otherwise send guesses at
-// another client's card number or token, and whoever sees the lengths of the frames would learn
-// which guess matched. See journal/an-archive-that-is-not-compressed.md.
+// Requests are much alike, but packing must make no use of that. A client could otherwise send
+// guesses at another client's card number or token, and whoever sees the lengths of the frames
+// would learn which guess matched. So it has only a fixed code: see text_code.h.
 
 #pragma once
 
@@ -22,8 +22,11 @@ constexpr size_t kLargeBatch = 32 << 10;
 struct PackedEntries {
   // Fails if any entry is damaged.
   Result<std::vector<protocol::Entry>> unpack() const;
+  // Without the fixed code.
+  size_t plain_size() const;
 
-  bool is_compressed = false;  // Only releases up to 0.3.0 set it.
+  // With the fixed code, from format 6 on. Releases up to 0.3.0 used Zstandard.
+  bool is_compressed = false;
   SharedBytes bytes;
   TERCET_FIELDS(is_compressed, bytes)
 };
