@@ -101,6 +101,8 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
     RealTime next_supply;
     RealTime caught_up_at;
     RealTime awaited_until;  // After its link was lost.
+    RecentSpeed speed;
+    bool awaits_room = false;  // To be sent more.
   };
 
   void on_message(const ArchiverAddress& from, Epoch epoch,
@@ -123,6 +125,7 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
   bool is_prefix_of_log(const archive::StoredLog& stored) const;
   void on_stored(Follower& follower, const archive::StoredLog& stored);
   enum class Haste { kNow, kLastChance };
+  bool has_room(const Follower& follower) const;
   void send_entries(Follower& follower, Haste haste = Haste::kNow);
   void hurry_large_batches(Follower& follower);
   const archive::SavedEntries& pack_from(Index first);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <utility>
 
 namespace tercet::gateway {
 namespace {
@@ -12,8 +11,6 @@ constexpr Duration kSlowArchive = 2s;
 // To refuse a quiet guest would not relieve the archivers. Each guest may have this much more
 // waiting, which also moves busy guests towards equal shares.
 constexpr size_t kAlwaysWaits = 1 << 20;
-constexpr Duration kLeastSpeedSample = 500ms;
-constexpr Duration kSpeedFadesIn = 4s;
 // Of the limit. Clients that come in bursts would otherwise get far less than it allows.
 constexpr Duration kPacedBurst = 250ms;
 
@@ -21,23 +18,17 @@ constexpr Duration kPacedBurst = 250ms;
 
 void ArchivePace::on_confirmed(size_t confirmed, Duration took, RealTime now) {
   if (took < kPromptArchive) return slow_.reset();
-  if (!slow_) {
-    // These bytes may have waited out a hiccup, which is no part of the archive's speed.
-    if (took > kSlowArchive) slow_ = SlowSpell{.confirmed_at = now};
-    return;
-  }
-  const double passed = to_seconds(now - std::exchange(slow_->confirmed_at, now));
-  const double kept = std::exp(-passed / to_seconds(kSpeedFadesIn));
-  slow_->confirmed_bytes = slow_->confirmed_bytes * kept + confirmed;
-  slow_->seconds = slow_->seconds * kept + passed;
+  if (slow_) return slow_->confirmed.add(confirmed, now);
+  // These bytes may have waited out a hiccup, which is no part of the archive's speed.
+  if (took > kSlowArchive) slow_ = SlowSpell{RecentSpeed(now)};
 }
 
-// The square root keeps the limit above half of the speed until four times too much is waiting.
+// The cube root keeps the limit above half of the speed until eight times too much is waiting.
 double ArchivePace::SlowSpell::excess_at(RealTime now, size_t waiting) const {
-  if (seconds < to_seconds(kLeastSpeedSample)) return 0;
-  const double speed = confirmed_bytes / seconds;
+  const double speed = confirmed.per_second();
+  if (speed == 0) return 0;
   const double may_wait = speed * to_seconds(kSlowArchive) + kAlwaysWaits;
-  const double limit = speed * std::sqrt(may_wait / std::max(waiting, kAlwaysWaits));
+  const double limit = speed * std::cbrt(may_wait / std::max(waiting, kAlwaysWaits));
   return std::max(excess - limit * to_seconds(now - sealed_at), -limit * to_seconds(kPacedBurst));
 }
 

@@ -14,7 +14,7 @@
 
 #include <optional>
 
-#include "common/base/time.h"
+#include "gateway/archive/recent_speed.h"
 
 namespace tercet::gateway {
 
@@ -34,10 +34,7 @@ class ArchivePace {
     // What has been sealed beyond the limit. It is negative while a burst would be let in.
     double excess_at(RealTime now, size_t waiting) const;
 
-    RealTime confirmed_at;
-    // Both fade, so that they give the speed of the last few seconds.
-    double confirmed_bytes = 0;
-    double seconds = 0;
+    RecentSpeed confirmed;
     RealTime sealed_at;
     double excess = 0;  // At that time.
   };

@@ -145,19 +145,18 @@ TEST_F(SlowArchive, ServesAnEvenShareThoughItConfirmsOnlyOnceASecond) {
     const double served = share_served(200ms);
     EXPECT_GT(served, 0.25) << period;
     EXPECT_LT(served, 0.75) << period;
+    EXPECT_LT(report().archive.value.lag, 9s) << period;
   }
-  EXPECT_LT(report().archive.value.lag, 4s + commit_period);
 }
 
 TEST_F(SlowArchive, NeverReachesTheLongestLagAtAThirdOfTheLoad) {
   speed = 1.0 / 3;
-  double served = 0;
-  for (int period = 0; period < 40; ++period) {
-    served = share_served(500ms);
-    EXPECT_GT(served, speed / 2) << period;
+  for (int period = 0; period < 60; ++period) {
+    EXPECT_GT(share_served(500ms), speed / 2) << period;
     EXPECT_LT(report().archive.value.lag, 9s) << period;
   }
-  EXPECT_NEAR(served, speed, 0.05);
+  EXPECT_NEAR(share_served(4s), speed, 0.05);
+  EXPECT_LT(report().archive.value.lag, 4s);
 }
 
 TEST_F(SlowArchive, AGuestNearItsBandwidthIsServedForTenSecondsOfSilenceAndLosesNoLog) {
