@@ -1,4 +1,4 @@
-#include "common/base/text_code.h"
+#include "protocol/core/text_code.h"
 
 #include <gtest/gtest.h>
 
