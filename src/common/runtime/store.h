@@ -47,7 +47,7 @@ class Store {
 
     TERCET_FIELDS(key, value)
   };
-  // At most 128 conditions, 128 writes and 1 MiB.
+  // At most 1 MiB, with 128 conditions and 128 writes, or with 64 conditions and 512 writes.
   struct Transaction {
     std::vector<Condition> conditions;
     std::vector<Write> writes;

@@ -14,7 +14,8 @@ namespace {
 using namespace cluster;
 
 // Inside the store's limits, with room for the pulse.
-constexpr size_t kMaxWrites = 127;
+constexpr size_t kMaxWrites = 511;
+constexpr size_t kMaxConditions = 63;
 constexpr size_t kMaxBytes = 768 << 10;
 
 size_t size_of(const std::vector<Store::Write>& writes) {
@@ -124,12 +125,14 @@ void CommitChain::send_next() {
   for (steps_in_flight_ = 0; steps_in_flight_ < steps_.size();) {
     const auto first = steps_.begin() + static_cast<ptrdiff_t>(steps_in_flight_);
     const std::ranges::subrange group(first, first + static_cast<ptrdiff_t>(1 + first->followers));
-    size_t writes = latest.size();
+    size_t writes = latest.size(), absent_keys = conditions.size() - 1;
     for (const Step& step : group) {
       writes += step.writes.size();
       bytes += size_of(step.writes);
+      absent_keys += !step.absent_key.empty();
     }
-    if ((writes > kMaxWrites || bytes > kMaxBytes) && steps_in_flight_ > 0) break;
+    const bool fits = writes <= kMaxWrites && bytes <= kMaxBytes && absent_keys <= kMaxConditions;
+    if (!fits && steps_in_flight_ > 0) break;
     for (Step& step : group) {
       step.sent = true;
       if (!step.absent_key.empty() && !latest.contains(step.absent_key))

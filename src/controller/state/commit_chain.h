@@ -4,6 +4,7 @@
 // key; so does an election. The pulse's revision thus stands for the whole state that a decision
 // was checked against: the check and the commit are one transaction, and a leader that has been
 // deposed can commit nothing. One transaction is in flight, and the next takes all that waits.
+// So a backlog is committed in large transactions, whose round trips and syncs it shares.
 #pragma once
 
 #include <algorithm>

@@ -12,7 +12,7 @@ using namespace cluster;
 
 constexpr format_rules::Rule kHasDirectory{Format::kSixth};
 
-// About one transaction's worth, so that no repair waits behind many.
+// Less than a transaction's worth, so that no repair waits behind many.
 constexpr size_t kMendsPerTick = 32;
 constexpr size_t kNamesCheckedPerTick = 512;
 

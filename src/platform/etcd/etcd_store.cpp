@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "platform/etcd/grpc_messages.h"
 #include "platform/etcd/hedged_call.h"
 #include "platform/etcd/messages.h"
 #include "platform/etcd/watches.h"
@@ -34,12 +35,21 @@ class EtcdStore final : public Store {
   // A commit that a member passed on to a dead leader is lost without a word, so it is hedged until
   // its time is up. If its conditions then fail, that may be the work of one of its own copies.
   void commit(Transaction transaction, std::function<void(Result<Outcome>)> done) override {
-    call("/v3/kv/txn", transaction_request(transaction), SIZE_MAX,
-         [done = std::move(done)](const Result<ByteView>& body, bool has_rivals) {
-           const Result<Outcome> outcome = body.and_then(parse_transaction);
-           const bool doubtful = has_rivals && outcome && !outcome->committed;
-           done(doubtful ? fail("etcd was slow, and the outcome is not known") : outcome);
-         });
+    const bool uses_grpc =
+        transaction.writes.size() > kMostOperations && !std::exchange(has_grpc_failed_, false);
+    const auto take_answer = [this, uses_grpc, done = std::move(done)](const Result<ByteView>& body,
+                                                                       bool has_rivals) {
+      const Result<Outcome> outcome =
+          body.and_then(uses_grpc ? grpc::parse_transaction : parse_transaction);
+      if (uses_grpc) has_grpc_failed_ = !outcome;
+      const bool doubtful = has_rivals && outcome && !outcome->committed;
+      done(doubtful ? fail("etcd was slow, and the outcome is not known") : outcome);
+    };
+    if (uses_grpc) {
+      call(grpc::kTransactionPath, grpc::transaction_request(transaction), SIZE_MAX, take_answer);
+    } else {
+      call("/v3/kv/txn", transaction_request(transaction), SIZE_MAX, take_answer);
+    }
   }
 
   std::unique_ptr<Watch> watch(const std::string& prefix, Revision after,
@@ -103,6 +113,9 @@ class EtcdStore final : public Store {
   const EtcdOptions options_;
   Members members_;
   Watches watches_;
+  // The next large transaction then goes as JSON. The endpoints may serve nothing else, and only
+  // the gateway's answer says why etcd refuses.
+  bool has_grpc_failed_ = false;
 };
 
 }  // namespace

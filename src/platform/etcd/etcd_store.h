@@ -1,4 +1,4 @@
-// The real Store: etcd 3.4 or later, through its JSON gateway.
+// The real Store: etcd 3.4 or later, through its JSON gateway. See also grpc_messages.h.
 #pragma once
 
 #include <memory>

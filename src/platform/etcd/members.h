@@ -38,6 +38,7 @@ class Members {
   Member current_;
   bool has_succeeded_ = false;
   http::Client client_;
+  http::Client grpc_client_;
   Duration usual_round_trip_{};
 };
 

@@ -90,7 +90,27 @@ Result<> add_item(std::vector<Store::Item>& items, const KeyValue& from, bool de
   return {};
 }
 
+std::vector<std::string> operations_for(std::span<const Store::Write> writes) {
+  std::vector<std::string> operations;
+  for (const auto& [key, value] : writes) {
+    operations.push_back(
+        value ? fmt::format(R"({{"request_put":{{"key":"{}","value":"{}"}}}})", base64(key),
+                            base64(*value))
+              : fmt::format(R"({{"request_delete_range":{{"key":"{}"}}}})", base64(key)));
+  }
+  return operations;
+}
+
 }  // namespace
+
+std::vector<std::span<const Store::Write>> groups_of(std::span<const Store::Write> writes) {
+  std::vector<std::span<const Store::Write>> groups;
+  while (!writes.empty()) {
+    groups.push_back(writes.first(std::min(writes.size(), kMostOperations / 2)));
+    writes = writes.subspan(groups.back().size());
+  }
+  return groups;
+}
 
 std::string range_request(const std::string& prefix, const std::string& first_key,
                           Store::Revision revision, size_t limit) {
@@ -106,11 +126,13 @@ std::string transaction_request(const Store::Transaction& transaction) {
                     base64(key), modified));
   }
   std::vector<std::string> operations;
-  for (const auto& [key, value] : transaction.writes) {
-    operations.push_back(
-        value ? fmt::format(R"({{"request_put":{{"key":"{}","value":"{}"}}}})", base64(key),
-                            base64(*value))
-              : fmt::format(R"({{"request_delete_range":{{"key":"{}"}}}})", base64(key)));
+  if (transaction.writes.size() <= kMostOperations) {
+    operations = operations_for(transaction.writes);
+  } else {
+    for (const auto group : groups_of(transaction.writes)) {
+      operations.push_back(fmt::format(R"({{"request_txn":{{"success":[{}]}}}})",
+                                       fmt::join(operations_for(group), ",")));
+    }
   }
   // A member would judge a transaction with no operation by its own copy, which may be stale.
   if (operations.empty()) {

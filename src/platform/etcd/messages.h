@@ -2,12 +2,19 @@
 // strings, and whatever is zero or empty is left out.
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
 #include "common/runtime/store.h"
 
 namespace tercet::etcd {
+
+// By default etcd takes no more conditions or operations than this in a transaction. But each
+// operation may be a transaction itself, which may have as many as the outer one has left unused.
+// So more writes go in groups of half as many. All of them still make one revision.
+constexpr size_t kMostOperations = 128;
+std::vector<std::span<const Store::Write>> groups_of(std::span<const Store::Write> writes);
 
 // The keys under `prefix` from `first_key` on, as of `revision`, or of now if that is 0.
 std::string range_request(const std::string& prefix, const std::string& first_key,

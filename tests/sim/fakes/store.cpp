@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kRetry = 50ms;
 constexpr size_t kMaxOperations = 128;
+constexpr size_t kMaxWrites = 512;
 
 }  // namespace
 
@@ -83,8 +84,9 @@ Store::Listing Etcd::list(const std::string& prefix) const {
 }
 
 Store::Outcome Etcd::commit(const Store::Transaction& transaction) {
-  TERCET_CHECK(transaction.conditions.size() <= kMaxOperations);
-  TERCET_CHECK(transaction.writes.size() <= kMaxOperations);
+  const bool is_large = transaction.writes.size() > kMaxOperations;
+  TERCET_CHECK(transaction.conditions.size() <= (is_large ? kMaxOperations / 2 : kMaxOperations));
+  TERCET_CHECK(transaction.writes.size() <= kMaxWrites);
   for (const Store::Condition& condition : transaction.conditions) {
     const auto found = items_.find(condition.key);
     const Store::Revision modified = found == items_.end() ? 0 : found->second.modified;

@@ -45,15 +45,15 @@ TEST_F(ActionLogTest, ManyEntriesWithNoChangeTakeSeveralTransactions) {
   start_cluster(3);
   ASSERT_TRUE(deploy("shop"));
   const GatewayId gateway = record("shop").assignment.gateway;
-  for (int count = 0; count < 200; ++count) leader().move("shop", gateway, [](const auto&) {});
+  for (int count = 0; count < 800; ++count) leader().move("shop", gateway, [](const auto&) {});
   ASSERT_TRUE(note("bob"));
   std::map<Store::Revision, size_t> writes;
   size_t moves = 0;
   for (const Store::Item& item : world.etcd.list("/tercet/actions/").items) {
-    EXPECT_LT(++writes[item.modified], 128);
+    EXPECT_LT(++writes[item.modified], 512);
     moves += parse_record<ActionRecord>(*item.value).value().action.verb == "move";
   }
-  EXPECT_EQ(moves, 200);
+  EXPECT_EQ(moves, 800);
 }
 
 TEST_F(ActionLogTest, ANewLeaderWritesOnWhereTheLastOneStopped) {

@@ -65,6 +65,23 @@ TEST_F(Zones, GatewaysThatLoseTheirMemberOfEtcdTogetherKeepTheirGuests) {
   EXPECT_TRUE(all_serve());
 }
 
+TEST_F(Zones, RepairsThatWaitForASlowEtcdShareLargeTransactions) {
+  start_fleet(90, 15, 3, 12);
+  deploy_guests(120);
+  world.etcd.latency = 100ms;
+  size_t writes = 0, transactions = 0;
+  world.etcd.on_revision = [&, check = world.etcd.on_revision](const auto& changes) {
+    check(changes);
+    writes += changes.size();
+    transactions += changes.size() > 1;  // And not only the pulse.
+  };
+  lose(zone_of, "z1");
+  ASSERT_TRUE(holds_within(50, [&] { return all_serve(); }));
+  EXPECT_GT(writes, 120 * 11);
+  EXPECT_LT(transactions, writes / 128);
+  world.etcd.on_revision = [](const auto&) {};
+}
+
 TEST_F(Zones, DeploymentsThatComeTogetherSendEachModuleOnlyToItsSeats) {
   start_fleet(90, 15, 3, 6);
   wait(1s);

@@ -39,11 +39,13 @@ class EtcdStoreTest : public test::LoopTest {
     }
   }
 
+  std::shared_ptr<net::Tls> tls() const {
+    return cluster->credentials.key.empty() ? nullptr : *net::Tls::for_client(cluster->credentials);
+  }
+
   std::unique_ptr<Store> open(std::vector<std::string> endpoints, Duration timeout = 20s) {
-    const auto tls =
-        cluster->credentials.key.empty() ? nullptr : *net::Tls::for_client(cluster->credentials);
     return *open_store(
-        loop, {endpoints, tls, &faults, timeout, /*probe_interval=*/100ms, /*page_size=*/2});
+        loop, {endpoints, tls(), &faults, timeout, /*probe_interval=*/100ms, /*page_size=*/2});
   }
 
   template <class T>
@@ -68,6 +70,43 @@ class EtcdStoreTest : public test::LoopTest {
     return eventually([&] { return watcher.breaks == 1; });
   }
 
+  // With as many conditions and writes as a Store takes. They go as gRPC, and after a failure as
+  // JSON.
+  void commit_the_largest_transactions() {
+    const auto key = [](int number) { return fmt::format("k/{:03}", number); };
+    const auto largest = [&](Store::Revision last) {
+      Store::Transaction transaction;
+      for (int at = 0; at < 64; ++at) transaction.conditions.push_back({key(at), last});
+      for (int at = 0; at < 511; ++at)
+        transaction.writes.push_back({key(at), Bytes(at * 7, '\xff')});
+      transaction.writes.push_back({key(511), std::nullopt});
+      return transaction;
+    };
+    store = *open_store(loop, {cluster->endpoints, tls(), &faults, 20s});
+    Store::Revision last = 0;
+    for (const bool follows_a_failure : {false, true}) {
+      const auto commit_largest = [&](Store::Revision after) {
+        if (follows_a_failure) {
+          Store::Transaction refused = largest(after);
+          refused.writes.back() = refused.writes.front();  // etcd takes no key twice.
+          EXPECT_FALSE(commit(refused));
+        }
+        return commit(largest(after)).value();
+      };
+      const Store::Revision before = put(key(511), "to be deleted");
+      EXPECT_FALSE(commit_largest(before).committed);
+      const Store::Outcome outcome = commit_largest(last);
+      EXPECT_TRUE(outcome.committed);
+      EXPECT_EQ(last = outcome.revision, before + 1);
+      const Store::Listing listing = list("k/").value();
+      ASSERT_EQ(listing.items.size(), 511);
+      for (int at = 0; at < 511; ++at) {
+        EXPECT_EQ(listing.items[at].modified, last);
+        EXPECT_TRUE(listing.items[at].value == Bytes(at * 7, '\xff')) << at;
+      }
+    }
+  }
+
   net::Faults faults{loop};
   std::optional<EtcdCluster> cluster;
   std::unique_ptr<Store> store;
@@ -87,6 +126,16 @@ TEST_F(EtcdStoreTest, ACommitTakesEffectOnlyIfItsConditionsHold) {
   EXPECT_TRUE(listing.items[0].value == big);
   EXPECT_EQ(listing.items[1].value, "");
   EXPECT_EQ(listing.items[1].modified, created.revision);
+}
+
+TEST_F(EtcdStoreTest, TheLargestTransactionMakesOneRevisionOrNone) {
+  start(1);
+  commit_the_largest_transactions();
+}
+
+TEST_F(EtcdStoreTest, OverTlsTheLargestTransactionMakesOneRevisionOrNone) {
+  start(1, /*secure=*/true);
+  commit_the_largest_transactions();
 }
 
 TEST_F(EtcdStoreTest, AListingOfManyPagesIsOfOneRevision) {
