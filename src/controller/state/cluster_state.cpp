@@ -457,9 +457,10 @@ void ClusterState::unlist(GuestId id) {
 
 bool ClusterState::take(const GuestReport& report, RealTime made_at) {
   Guest& guest = guests_.at(report.guest);
-  // Its gateway has missed the news, and its watch too.
+  // Its gateway has missed the news, and its watch too. A record that still waits to be committed
+  // has not been missed, and to write it again would make all others wait longer.
   if (report.version < guest.assignment().version && !chain_.stalled() &&
-      context_.loop.now() - guest.written_at > timings::kMaxEtcdLag) {
+      chain_.committed_until() - guest.written_at > timings::kMaxEtcdLag) {
     guest.written_at = context_.loop.now();
     directory_.write_again(guest.record);
   }

@@ -40,7 +40,7 @@ CommitChain::CommitChain(const Context& context, PulseRecord pulse, Store::Revis
 }
 
 void CommitChain::append(std::vector<Store::Write> writes) {
-  steps_.push_back({std::move(writes)});
+  steps_.push_back({std::move(writes), context_.loop.now()});
   if (steps_.size() > 1) return;
   context_.loop.defer(lifetime_.guard([this] {
     if (!in_flight_) send_next();

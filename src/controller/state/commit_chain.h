@@ -60,12 +60,17 @@ class CommitChain {
   Duration silence() const { return context_.loop.now() - confirmed_at_; }
   // No other controller had been elected by then: the last commit that held was sent at that time.
   RealTime led_at() const { return led_at_; }
+  // All that was appended before then has been committed.
+  RealTime committed_until() const {
+    return steps_.empty() ? context_.loop.now() : steps_.front().appended_at;
+  }
   // Of the last commit that etcd has confirmed.
   Store::Revision revision() const { return revision_; }
 
  private:
   struct Step {
     std::vector<Store::Write> writes;
+    RealTime appended_at;
     Done<> done;
     bool sent = false;
     std::string absent_key;

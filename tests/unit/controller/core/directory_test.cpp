@@ -115,5 +115,21 @@ TEST_F(Directories, AnOwnerThatHasMissedItsRecordIsToldAgain) {
   replace_a_seat("shop", 4s);
 }
 
+TEST_F(Directories, ARecordThatWaitsToBeCommittedIsNotWrittenAgain) {
+  start_cluster(6, 2, 1);
+  ASSERT_TRUE(deploy("shop"));
+  wait(1s);
+  const std::string entry = keys::in_directory(keys::kGuests + "shop");
+  const Store::Revision written = world.etcd.list(entry).items.at(0).modified;
+  // Some seconds of other transactions are ahead of the repair's.
+  world.etcd.latency = 200ms;
+  for (int count = 0; count < 8000; ++count) leader().note({.verb = "move"}, [](auto) {}, {});
+  const sim::Instant began = world.scheduler.now();
+  replace_a_seat("shop", 30s);
+  ASSERT_GT(world.scheduler.now() - began, 4s);
+  wait(2s);
+  EXPECT_EQ(world.etcd.list(entry).items.at(0).modified, written);
+}
+
 }  // namespace
 }  // namespace tercet::controller
