@@ -158,6 +158,7 @@ class AnArchiverThatWasAway : public PackedRecords {
     wait(1s);
     archive::ArchiveStore& store = archivers.at("a3").archiver->store();
     for (const GuestId id : {shop, till}) store.record(archive::AskSeal{.succession = id});
+    world.fabric.reset_links("a3");  // Or the stop's own record would still arrive.
     world.fabric.mend("c1", "a3");
     await_register();
     EXPECT_EQ(store.catalog().find(shop)->notes.stopped, shop);
