@@ -57,7 +57,7 @@ Models that wrote none of these changes read each against the test that it repla
 | `RollsWithCalls.test_an_older_controller_never_follows_a_newer_while_another_is_up` | It is back, and runs in the quiet phase. | Its assertions are as strict, but it meets less noise. It was not wrong: a controller of 0.3.0 still wins after a stall of 0.35 s, and the journal says so. |
 | `long_work_test.cpp`, `zones_test.cpp` | Cases were added. | No existing case changed. |
 | The simulator's server, `tally/sockets.c` | It reads `LISTEN_FD` and `EVENTS_FD`, where it had 4 and 5 built in. | As strict. The old guest was wrong: the manual of 0.3.0 names only the variables, and no numbers. |
-| `test_greedy_tenants.Fetching`, and the other user of the guest `fetcher` | Only results now lead to the many calls, where requests did too. | **The workload is easier, and the old one was not wrong.** It met a real bug, in which a request waits without end behind another's call. That bug is still open, and now has a unit test that is expected to fail. The bounds on memory, on the allowance and on untaken results are unchanged. |
+| `test_greedy_tenants.Fetching`, and the other user of the guest `fetcher` | Only results now lead to the many calls, where requests did too. | **The workload is easier, and the old one was not wrong.** It met a real bug, in which a request waits without end behind another's call. That bug has since been fixed. The bounds on memory, on the allowance and on untaken results are unchanged. |
 | `Fetching.test_a_guest_wakes_from_its_nap_though_its_hosts_take_seconds_for_each_checkpoint` | The same guest now takes one result before its nap. | **Slightly weaker.** It still shows that the guest wakes. But the one result that it awaits now comes before the nap, so it no longer shows that a result comes after it. `await_results(2)` would restore that. |
 | `tests/promises`, ending a node | It waits up to 90 s for the exit, where it waited 30 s. | As strict: neither wait was a check. The old one was wrong, since a gateway may stay for 65 s after SIGTERM. Nothing checks those 65 s here. |
 | `tests/promises`, the episode `ladder` | It awaits two replies before it kills the gateway. It climbs again, at most twice, only if the guest reached its rung and left it. | A climb that fails still fails the episode at once, and the checks after the kill are unchanged. It is narrower in that it no longer kills a gateway amid a slip, which has its own test as an open bug. A guest that left its rung too early once or twice would go unnoticed here. |
@@ -106,7 +106,7 @@ All seven showed their bugs in both of two runs on one core, under stalls of 20 
 | The ladder's episode tried a failed climb again. | It now fails at the first climb that does not reach its rung. |
 | No load notices a guest that is left on the top rung. | `OneHostsBits.OfOneLongStallLeaveNoBusyGuestOnTheTopRung` does, on a simulated clock. |
 | The test of the nap showed no result after the nap. | It awaits a second result. |
-| The workload of `Fetching` is easier. | It stays so while [its bug](bugs/late-outputs-keep-requests-waiting-for-a-call.md) is open. That has its own test, which is expected to fail. |
+| The workload of `Fetching` is easier. | [Its bug](bugs/late-outputs-keep-requests-waiting-for-a-call.md) is fixed, and it has its former workload again. |
 | The tests of a paused host, of two slow hosts, of slips and of the templates' unknown outcomes each check less, and `insist` bounds no reply's time. | Nothing yet. |
 
 Six later changes had no second reader: the wait for the register in the harness, the repeat after a reset in `test_call_results.py`, the second refusal in `test_archive_witnesses.py`, the wait for a resumption in `test_leak_meter.py`, and the two new tests of `ChangedPartners`.

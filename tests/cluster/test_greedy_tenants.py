@@ -77,7 +77,7 @@ class Fetching(Greed):
         for host in self.cluster.ids("h"):
             for thread in pathlib.Path(f"/proc/{self.cluster.pid(host)}/task").iterdir():
                 os.sched_setaffinity(int(thread.name), {core})
-        self.await_results(2)  # The first comes before the nap.
+        self.await_results(2)
 
 
 class Upgrading(Greed):

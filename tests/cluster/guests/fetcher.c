@@ -1,10 +1,6 @@
-// Its first request makes one call to URL. From that call's result on, it keeps as many open as it
-// may. With NAP_SECONDS it first sleeps for that long, and takes no result meanwhile. Every reply
-// says how many calls have been answered, how many have failed, and how many results were waiting
-// after the nap.
-//
-// Only results lead to the many calls. If a request did, the next request would wait for its call,
-// which has thousands ahead of it.
+// From its first request on, it keeps as many calls to URL open as it may. With NAP_SECONDS it
+// first sleeps for that long, and takes no result meanwhile. Every reply says how many calls have
+// been answered, how many have failed, and how many results were waiting after the nap.
 #include <unistd.h>
 
 #include "common/setting.h"
@@ -12,13 +8,9 @@
 
 static unsigned answered, failed, hoarded;
 
-static int call(void) {
-  return tercet_call(TERCET_TEXT("GET"), tercet_string(getenv("URL")), TERCET_TEXT(""),
-                     TERCET_TEXT(""), 60000000000) > 0;
-}
-
 static void call_all(void) {
-  while (call()) {
+  while (tercet_call(TERCET_TEXT("GET"), tercet_string(getenv("URL")), TERCET_TEXT(""),
+                     TERCET_TEXT(""), 60000000000) > 0) {
   }
 }
 
@@ -33,23 +25,12 @@ static void take(const tercet_event* event) {
   tercet_reply(event->id, 200, TERCET_TEXT(""), tercet_string(reply));
 }
 
-static void take_until_a_result(void) {
-  tercet_event event;
-  do {
-    tercet_next(&event, TERCET_FOREVER);
-    take(&event);
-  } while (event.kind != TERCET_CALL_RESULT);
-}
-
 int main(void) {
   tercet_event event;
   tercet_next(&event, TERCET_FOREVER);
   take(&event);
-  call();
-  take_until_a_result();
-  const unsigned before_nap = answered;
   call_all();
   sleep(setting("NAP_SECONDS", 0, 0, 1000));
   while (tercet_next(&event, 0)) take(&event);
-  for (hoarded = answered - before_nap;; call_all()) take_until_a_result();
+  for (hoarded = answered; tercet_next(&event, TERCET_FOREVER); call_all()) take(&event);
 }

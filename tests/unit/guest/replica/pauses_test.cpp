@@ -1,6 +1,4 @@
 // A pause of the cluster uses up no timer of a calling guest, and its backlog fails nothing.
-#include <gtest/gtest-spi.h>
-
 #include "common/exchange/long_work.h"
 #include "guest/work/open_calls.h"
 #include "guest/work/open_requests.h"
@@ -264,18 +262,53 @@ TEST(RequestBrake, WaitsAgainAfterAPauseForCallsThatNobodyAwaitsOnlyIfNearlyFull
   }
 }
 
-// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
-TEST(RequestBrake, OpenBugDoesNotLetAHungPartnerStopAGuestWhoseOutputsAreOftenLate) {
-  Driver driver("puppet", spec_for_pauses());
-  driver.ask({"/call/900", "http://a/"});
-  const InputId request = driver.send({"/count"});
-  for (int hiccup = 0; hiccup < 10; ++hiccup) {
+void run_with_late_outputs(Driver& driver, int times) {
+  for (; times > 0; --times) {
     driver.run_for(2s);
     run_held(driver, 100ms);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(driver.reply_to(request)), "reply_to");
-  driver.run_for(RequestBrake::kPatience + 1ms);
-  EXPECT_TRUE(driver.reply_to(request));
+}
+
+TEST(RequestBrake, DoesNotLetAHungPartnerStopAGuestWhoseOutputsAreOftenLate) {
+  if (!RequestBrake::counts_pauses(spec_for_pauses().format)) GTEST_SKIP();
+  Driver driver("puppet", spec_for_pauses());
+  driver.ask({"/call/900", "http://a/"});
+  for (int each = 0; each < 5; ++each) {
+    const VirtualTime sent = driver.now();
+    const InputId request = driver.send({"/count"});
+    run_with_late_outputs(driver, 2);
+    driver.restore();
+    ASSERT_TRUE(driver.reply_to(request));
+    EXPECT_LE(driver.reply_to(request)->at - sent, RequestBrake::kPatience + 201ms);
+  }
+}
+
+TEST(RequestBrake, FindsThatAPartnerHangsThoughOutputsAreOftenLateAndRequestsAwaitIt) {
+  if (!RequestBrake::counts_pauses(spec_for_pauses().format)) GTEST_SKIP();
+  Driver driver("checkout", spec_for_pauses({"ISSUER_URL=http://a/"}));
+  driver.run_for(1min);
+  const std::vector<InputId> orders = send_orders(driver, 1500);
+  run_with_late_outputs(driver, 4);
+  EXPECT_FALSE(driver.reply_to(orders.back()));
+  run_with_late_outputs(driver, 4);
+  EXPECT_TRUE(driver.reply_to(orders.back()));
+}
+
+TEST(RequestBrake, DoesNotShowWhereAPauseWasCut) {
+  const auto state_after = [](Duration piece) {
+    Driver driver("checkout", spec_for_pauses({"ISSUER_URL=http://a/"}));
+    driver.run_for(1min);
+    send_orders(driver, 600);
+    for (const Duration pause : {300ms, 1200ms, 600ms, 3000ms}) {
+      driver.run_for(1400ms);
+      send_orders(driver, 100);
+      const VirtualTime end = driver.now() + pause;
+      while (driver.now() < end) run_held(driver, std::min(piece, end - driver.now()));
+    }
+    driver.run_for(20s);
+    return driver.snapshot();
+  };
+  EXPECT_EQ(state_after(1min), state_after(70ms));
 }
 
 TEST(RequestBrake, GivesNoOpenRequestUpWhileAResultMayAnswerIt) {
