@@ -13,13 +13,13 @@ Found by: a model's outside check of overload.
 **A second mend** was undone too. The replicas' [notice of long work](few-reports-slow-a-guest-for-an-hour.md) named the last input that the guest had taken, and the gateway sealed at most 128 to 500 behind that. One run of the script then had 171 admitted, and no payment for 9 s.
 But it [refused and reordered cheap requests](dear-queue-refuses-and-reorders.md) in ordinary use.
 
-**Still open.** Only an unsealed request can be refused, and a request's price shows only once it has been sealed and run. Until the second dear request has begun, a burst of them looks just like one report ahead of many payments.
-A mend would have the replicas turn away what has queued too long, which changes what a 202 promises. `--rate-limit` avoids the bug.
+**Why the gateway cannot do it.** It can refuse only an unsealed request, and a request's price shows only once it has been sealed and run. Until the second dear request has begun, a burst of them looks just like one report ahead of many payments.
 
 The script passes only if under about 345 are admitted. The first dear reply comes after about 300, and the second, which is the first real evidence, after 550. So a rule that refuses on the first would barely pass, would refuse payouts behind one report, and would not help with requests of 200 ms. It was not built.
-A mend that keeps every promise might have the replicas put requests whose clients have had 504 behind newer ones. They would still be delivered once, but out of order.
 
 **A third mend** was built and not kept. It left nothing unsealed. It refused a surge once a dear reply was followed at once by another notice of long work ([the patch](../patches/two-dear-requests.patch)). In exact time it admitted under 270 of 1,500.
 But hosts that are slower than the guest's clock bring that evidence late. Three runs on a busy machine admitted 468, 935 and 1,303, against about 1,650 without it. Its first form refused after 32 ms of any long work, which by reading fails both tests of `test_long_work.py`.
 
-**Test.** `DearGuest.OpenBugIsGivenOnlyAFewOfItsFirstBurst` is expected to fail.
+**Fix.** From format 6 on, [the replicas turn away what has queued too long](../replicas-cut-a-queue-short.md), except requests that may have had a 202. In the script, 91 of the burst were served, 1,625 got 503 after 5 s, none got 504, and no payment was served for 3 s in place of over 60.
+
+**Test.** `DearGuest.IsGivenOnlyAFewOfItsFirstBurst`, and `LongQueue.*` for the rule and its exceptions.

@@ -43,6 +43,8 @@ class AdmissionBudget {
   void on_reply(Duration work, Duration took, VirtualTime now);
   // Or a 202 in its place.
   void on_acknowledged(VirtualTime now) { answers_.add(1, now); }
+  // Or the replicas' refusal of a request that had queued too long, which says nothing of a price.
+  void on_turned_away() { ++turned_away_; }
   // The results of calls, as they are sealed.
   void on_results(uint64_t count, VirtualTime anchor) { results_.add(count, anchor); }
   // The guest's own queue has stood since then, and nothing is admitted until it has gone.
@@ -92,7 +94,7 @@ class AdmissionBudget {
   };
   struct Total {
     VirtualTime at;
-    uint64_t count = 0;
+    double count = 0;
 
     double rate_until(const Total& later) const;
   };
@@ -101,6 +103,7 @@ class AdmissionBudget {
     Total replies;
   };
 
+  Total given(VirtualTime at, uint64_t admitted) const;
   double recent_rate(VirtualTime now) const;
   void drain(VirtualTime now);
   void choose_rate(VirtualTime now);
@@ -125,7 +128,8 @@ class AdmissionBudget {
   RecentCount admitted_;
   RecentCount results_;
   RecentCount answers_;
-  uint64_t replies_ = 0;
+  double replies_ = 0;
+  double turned_away_ = 0;
   // Of recent replies, on average.
   Duration work_{};
   Duration took_{};

@@ -1,6 +1,7 @@
 // Hosts that are offered three times what they can run, by clients that never retry.
 #include <gtest/gtest-spi.h>
 
+#include "common/exchange/problems.h"
 #include "stage.h"
 
 namespace tercet::gateway {
@@ -40,7 +41,7 @@ class OverloadedHosts : public Stage {
     std::vector<Duration> took;
     for (const auto& [at, heard] : sent) {
       EXPECT_TRUE(is_answered(*heard, 10s));
-      if (heard->verdict == Verdict::kUnavailable) {
+      if (heard->verdict == Verdict::kUnavailable || heard->body == problem::kQueuedTooLong.body) {
         ++outcome.refused;
       } else {
         took.push_back(heard->when - at);
@@ -160,11 +161,23 @@ TEST_F(DearGuest, HasWhatIsAdmittedSavedAtOnceHoweverLongItsQueue) {
   EXPECT_EQ(std::ranges::count(sent, Verdict::kSaved, &Heard::verdict), 400);
 }
 
-// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
-TEST_F(DearGuest, OpenBugIsGivenOnlyAFewOfItsFirstBurst) {
+TEST_F(DearGuest, IsGivenOnlyAFewOfItsFirstBurst) {
+  if (!format_rules::sheds_queues(spec.format)) GTEST_SKIP();
   world.scheduler.run_for(2s);
-  const size_t admitted = 1500 - offer(3000, 500ms).refused;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(admitted, 128u), "admitted");
+  const Outcome burst = offer(3000, 500ms);
+  EXPECT_LE(1500 - burst.refused, 128u);
+  world.scheduler.run_for(1s);
+  EXPECT_EQ(offer(10, 2s).refused, 0u);
+}
+
+// What was turned away must not pass for what the guest can run, or for cheap requests.
+TEST_F(DearGuest, AnswersPromptlyOnceTheFirstQueueOfALastingFloodHasGone) {
+  if (!format_rules::sheds_queues(spec.format)) GTEST_SKIP();
+  world.scheduler.run_for(2s);
+  for (int each = 0; each < 10'000; ++each, world.scheduler.run_for(1ms)) send();
+  const Outcome during = offer(1000, 10s);
+  EXPECT_GE(during.served, 15);
+  EXPECT_LE(during.p99, 1s);
 }
 
 using StarvedGateway = OverloadedHosts;
