@@ -28,16 +28,16 @@ A queue stands once the guest has computed for 2 s more than it has idled, on re
 | Only the wait | By reading, it refuses a backlog that waits for a slow partner, which `RequestBrake` exists to keep, and all that is behind one long report. |
 | 2 s of computing, and at least four requests | The cheap requests behind three reports counted towards the four, and 198 of 200 were refused. Hence the cap for one request. |
 | Starting over after a second of idling | Refusing takes virtual time too. At `--mips 1`, a long queue kept starting over. |
-| Marking keyless requests that may get a 202, in place of those that will not | Dropped on paper. An input that an earlier release had logged would lack the mark, and be lost. So the mark is on those that may be refused, and costs each keyless request 7 bytes. |
+| Marking keyless requests that may get a 202, in place of those that will not | Dropped on paper. An input that an earlier release had logged would lack the mark, and be lost. So the mark is on those that may be refused, and costs a keyless request a few bytes. It is left off while fewer than 32 requests have come in a quarter of a second. |
 
-The gateway leaves these refusals out of the price of a request, and out of what the guest got through. Otherwise each would pass for a cheap reply, and a lasting flood would be admitted again and again.
+The gateway leaves these refusals out of the price of a request, and out of what the guest got through. Otherwise each passes for a cheap reply: in exact time, the p99 of a lasting flood was then 492 ms after its first queue had gone, in place of 253.
 
 ## Results
 
 | | before | after |
 | --- | --- | --- |
 | The script, on a shared machine: seconds with no payment served | over 60 | 3 |
-| In exact time, 1,500 requests of 50 ms: carried out | 1,500 | under 128 |
+| In exact time, 1,500 requests of 50 ms: carried out | 1,212 | under 128 |
 
 ## What it does not cover
 

@@ -203,6 +203,10 @@ bool AdmissionBudget::sees_a_surge(VirtualTime now) const {
          admitted_.since(now) > 0;
 }
 
+bool AdmissionBudget::admits_many(VirtualTime now) const {
+  return admitted_.since(now - kShortestWindow) >= kSmallestSurge;
+}
+
 bool AdmissionBudget::is_heavy_and_growing(VirtualTime now) const {
   return recent_rate(now) * to_seconds(work_) > kHeavyShare &&
          recent_rate(now) > kGrowth * carried(0ns, now);

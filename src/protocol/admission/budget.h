@@ -69,6 +69,8 @@ class AdmissionBudget {
   bool has_load_risen(VirtualTime now) const;
   // And whether those were many, and are still coming.
   bool sees_a_surge(VirtualTime now) const;
+  // Whether so many were admitted just now that they would make a long queue, were they dear.
+  bool admits_many(VirtualTime now) const;
   // Whether the guest computes enough to fill a host, and its load is still growing.
   bool is_heavy_and_growing(VirtualTime now) const;
   // How long the bucket takes to empty, if it holds more than a strict one may. The hosts then

@@ -174,10 +174,10 @@ TEST_F(DearGuest, IsGivenOnlyAFewOfItsFirstBurst) {
 TEST_F(DearGuest, AnswersPromptlyOnceTheFirstQueueOfALastingFloodHasGone) {
   if (!format_rules::sheds_queues(spec.format)) GTEST_SKIP();
   world.scheduler.run_for(2s);
-  for (int each = 0; each < 10'000; ++each, world.scheduler.run_for(1ms)) send();
+  for (int each = 0; each < 5000; ++each, world.scheduler.run_for(1ms)) send();
   const Outcome during = offer(1000, 10s);
   EXPECT_GE(during.served, 15);
-  EXPECT_LE(during.p99, 1s);
+  EXPECT_LE(during.p99, 400ms);
 }
 
 using StarvedGateway = OverloadedHosts;
