@@ -15,9 +15,12 @@ void HeldSpans::end(HoldCause cause, VirtualTime until) {
   if (since) add({*since, until});
 }
 
-void HeldSpans::add_to(std::vector<HeldSpan>& spans, HeldSpan span) {
+void HeldSpans::add_to(std::vector<HeldSpan>& spans, HeldSpan span) const {
   if (span.from >= span.until) return;
   spans.insert(std::ranges::upper_bound(spans, span.from, {}, &HeldSpan::from), span);
+  if (spans.size() <= kMaxEnded) return;
+  // How many pieces wait for an entry depends on the hosts, so they must not cost a gap.
+  spans = joined(std::move(spans), kNever);
   if (spans.size() <= kMaxEnded) return;
   spans[1] = {spans[0].from, std::max(spans[0].until, spans[1].until)};
   spans.erase(spans.begin());

@@ -54,7 +54,7 @@ class HeldSpans {
   // Beyond so many between two entries, the oldest gap counts as held too.
   static constexpr size_t kMaxEnded = 16;
 
-  static void add_to(std::vector<HeldSpan>& spans, HeldSpan span);
+  void add_to(std::vector<HeldSpan>& spans, HeldSpan span) const;
   std::vector<HeldSpan> joined(std::vector<HeldSpan> spans, VirtualTime horizon) const;
 
   const Duration least_delay_;

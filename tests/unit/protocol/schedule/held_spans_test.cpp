@@ -31,6 +31,15 @@ TEST(HeldSpans, LeaveTheClockALittleOfEachStandingWait) {
                                    HeldSpan{VirtualTime(320ms), VirtualTime(400ms), {true}}));
 }
 
+TEST(HeldSpans, KeepTheGapsOfAWaitThatGrowsTickByTickHoweverLateTheNextEntry) {
+  HeldSpans held(8ms);
+  for (VirtualTime from{200ms}; from < VirtualTime(512ms); from += 8ms)
+    held.add_standing_wait({from, from + 8ms}, 256ms);
+  EXPECT_THAT(held.take(VirtualTime(1s)),
+              testing::ElementsAre(HeldSpan{VirtualTime(200ms), VirtualTime(256ms), {true}},
+                                   HeldSpan{VirtualTime(320ms), VirtualTime(512ms), {true}}));
+}
+
 TEST(HeldSpans, TellAPauseFromTheStandingWaitAroundIt) {
   HeldSpans held(8ms);
   held.add_standing_wait({{}, VirtualTime(256ms)}, 256ms);
