@@ -13,6 +13,9 @@ constexpr Duration kUsualDepth = 900ms;
 constexpr Duration kStrictDepth = 96ms;
 // So strictness is over when those who were refused come back after their Retry-After of a second.
 constexpr Duration kMostOffered = 600ms;
+// It outlasts a long flood by this share of that flood's length, but still ends before then.
+constexpr int kFloodsToALull = 4;
+constexpr Duration kLongestLull = 960ms;
 
 // The mean of any costs is at least three quarters of their lower quartile. So with this margin the
 // price refuses no steady load that the guest can run.
@@ -55,7 +58,7 @@ std::optional<AdmissionBudget::Reason> AdmissionBudget::refusal(VirtualTime now)
   ++offered_;
   if (level_ + 1 > depth()) [[unlikely]] {
     is_strict_ = true;
-    refused_at_ = now;
+    note_refusal(now);
     return reason_;
   }
   ++level_;
@@ -66,11 +69,18 @@ std::optional<AdmissionBudget::Reason> AdmissionBudget::refusal(VirtualTime now)
 void AdmissionBudget::count_refusal(VirtualTime now) {
   if (now > drained_at_) drain(now);
   if (is_strict_) ++offered_;
+  note_refusal(now);
+}
+
+void AdmissionBudget::note_refusal(VirtualTime now) {
   refused_at_ = now;
+  const Duration lull = std::min((now - flood_began_) / kFloodsToALull, kLongestLull);
+  strict_until_ = std::max(strict_until_, now + lull);
 }
 
 void AdmissionBudget::drain(VirtualTime now) {
   choose_rate(now);
+  if (!is_flooded(now)) flood_began_ = now;
   is_strict_ = is_strict(now);
   const double drained = rate_ * to_seconds(std::max(0ns, now - drained_at_));
   level_ = std::max(0.0, level_ - drained);
@@ -96,9 +106,14 @@ void AdmissionBudget::become_strict(VirtualTime now) {
   offered_ = rate_ * to_seconds(kMostOffered);
 }
 
-bool AdmissionBudget::is_strict(VirtualTime now) const {
+// More is being offered than the rate allows.
+bool AdmissionBudget::is_flooded(VirtualTime now) const {
   const Duration passed = now - drained_at_;
   return is_strict_ && passed < kMostOffered && rate_ * to_seconds(passed) < offered_;
+}
+
+bool AdmissionBudget::is_strict(VirtualTime now) const {
+  return is_flooded(now) || (is_strict_ && now < strict_until_);
 }
 
 std::optional<Duration> AdmissionBudget::burst_left(VirtualTime now) const {

@@ -17,7 +17,8 @@
 // taken whole. After a refusal the budget is *strict*, and the bucket holds 96 ms, so that what is
 // admitted is answered promptly. That lasts for as long as more is offered than the rate allows.
 // Say the rate is 200 a second. Of 300 requests every half second, 21 are admitted each time. Of 50
-// every half second, all are.
+// every half second, all are. A long flood is likely to go on after a lull, so strictness outlasts
+// it by a quarter of its length, up to nearly a second.
 #pragma once
 
 #include <optional>
@@ -109,6 +110,8 @@ class AdmissionBudget {
   double recent_rate(VirtualTime now) const;
   void drain(VirtualTime now);
   void choose_rate(VirtualTime now);
+  bool is_flooded(VirtualTime now) const;
+  void note_refusal(VirtualTime now);
   void become_strict(VirtualTime now);
   double depth() const;
   double strict_depth() const;
@@ -126,6 +129,8 @@ class AdmissionBudget {
   VirtualTime drained_at_;
   bool is_strict_ = false;
   VirtualTime refused_at_;
+  VirtualTime flood_began_;
+  VirtualTime strict_until_;
 
   RecentCount admitted_;
   RecentCount results_;

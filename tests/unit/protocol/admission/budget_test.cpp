@@ -89,6 +89,18 @@ TEST_F(Budget, IsStrictWithBurstsOnlyWhileMoreIsOfferedThanItsRate) {
   EXPECT_EQ(admitted_of(50), 50);
 }
 
+TEST_F(Budget, IsStrictAfterALullOnlyIfTheFloodWasLongAndNeverWithItsRetries) {
+  const auto admitted_after = [&](Duration flood, Duration lull) {
+    budget.cut(200, 128ms, now += 10s);
+    refused_in(flood, 5);
+    now += lull;
+    return admitted_of(150);
+  };
+  EXPECT_EQ(admitted_after(1s, 800ms), 150);
+  EXPECT_EQ(admitted_after(10s, 800ms), 21);
+  EXPECT_EQ(admitted_after(1min, 1s), 150);
+}
+
 TEST_F(Budget, IsNotStrictWithRetriesThoughTheirBurstLeftAQueue) {
   refused_in(400ms, 16);
   budget.on_queue_stands(now - 400ms, now);

@@ -144,11 +144,19 @@ TEST_F(Overload, FollowsACapacityThatFallsAndRises) {
   EXPECT_GT(run(30s, 2).served, 0.8);
 }
 
-// An open bug, so the p99 is expected to fail. This test fails once the bug is gone.
-TEST_F(Overload, OpenBugAnswersPromptlyAfterALullInAFlood) {
-  static constexpr Duration kLongestP99 = 250ms;
+TEST_F(Overload, AnswersPromptlyAfterALullInAFlood) {
   run(30s, 3);
   run(700ms, 1e-9);
+  const Outcome after = run(10s, 3);
+  EXPECT_GT(after.served, 0.7);
+  EXPECT_LT(after.p99, 250ms);
+}
+
+// An open bug, so the p99 is expected to fail. This test fails once the bug is gone.
+TEST_F(Overload, OpenBugAnswersPromptlyAfterALullAsLongAsARetryWaits) {
+  static constexpr Duration kLongestP99 = 250ms;
+  run(30s, 3);
+  run(1200ms, 1e-9);
   const Outcome after = run(10s, 3);
   ASSERT_GT(after.served, 0.7);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(after.p99, kLongestP99), "kLongestP99");
