@@ -14,7 +14,9 @@ Duration slowness_to_bear(const Observation& seen, const Guest& guest, const Hos
   });
   // If all are slow it is the guest or its gateway, and other hosts would be no better.
   if (slow == seats.size()) return Duration::max();
-  const bool doubtful = slow > 1 || seen.health.is_gateways_fault(guest, seat, seen.now);
+  // In a storm every host stalls in its turn, and the next would be no better.
+  const bool doubtful =
+      slow > 1 || seen.health.is_stormy() || seen.health.is_gateways_fault(guest, seat, seen.now);
   return doubtful ? timings::kSlowTolerated : timings::kSlowConfirmed;
 }
 

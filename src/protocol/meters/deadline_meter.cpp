@@ -34,6 +34,8 @@ constexpr uint32_t kLateOneStepIn = 10;
 // One stall would be a tenth of a very quiet guest's steps.
 constexpr uint32_t kFewestLateSteps = 20;
 constexpr uint32_t kTimesAsOftenAsAPeer = 3;
+// A seat that is late so often misses a deadline every 3 s or sooner, on average.
+constexpr Duration kRecovered = 10s;
 // No two hosts are quite alike. A seat whose peers took over four fifths as long has only been on
 // the wrong side of a deadline that they barely met.
 constexpr int kAlikeWithinOnePartIn = 5;
@@ -91,6 +93,7 @@ void DeadlineMeter::count(const Step& step, Slots seats, Duration deadline, Virt
     // If the step is late, it is more likely the guest, the gateway or the deadline than a host.
     const bool trails = took[slot] - second > took[slot] / kAlikeWithinOnePartIn;
     if (took[slot] > deadline && second <= deadline && trails) ++seats_[slot].late_steps;
+    if (took[slot] > timing_.deadline && trails) seats_[slot].trailed_at = now;
   }
 }
 
@@ -130,7 +133,8 @@ Rung DeadlineMeter::take_rung_needed() {
 }
 
 bool DeadlineMeter::is_late(Slot slot, VirtualTime now) const {
-  return seats_[slot].was_late && now - minute_began_ < 2 * kMinute;
+  const Seat& seat = seats_[slot];
+  return seat.was_late && now - minute_began_ < 2 * kMinute && now - seat.trailed_at < kRecovered;
 }
 
 // One stall is one slip, as it is at a ReleaseGate: the steps that began during it are part of it.

@@ -40,7 +40,7 @@ class DeadlineMeter {
   // The lowest rung that 19 in 20 second copies have met, of those counted since the last call.
   Rung take_rung_needed();
   // Whether, in the last minute, it missed over a tenth of the deadlines that two others met, and
-  // three times as many as any other seat.
+  // three times as many as any other seat. Stalls that have since ceased do not count.
   bool is_late(Slot slot, VirtualTime now) const;
 
   uint64_t steps() const { return steps_; }
@@ -68,6 +68,7 @@ class DeadlineMeter {
     Trial without;
     uint32_t late_steps = 0;  // In the present minute.
     bool was_late = false;    // In the last one.
+    VirtualTime trailed_at;   // When it last missed a deadline, on whichever rung its guest was.
   };
   struct SecondCopy {
     VirtualTime counted_at;

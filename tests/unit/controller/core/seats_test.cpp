@@ -251,6 +251,16 @@ TEST_F(Seats, AHiccupOfManyHostsSetsOffNoStorm) {
   EXPECT_EQ(learners_added, 0u);
 }
 
+// A quarter of the hosts stall at any time, each for 300 ms.
+TEST_F(Seats, AStormOfShortStallsBuildsNothingHoweverLongItLasts) {
+  crowd_first_host(10, 10);
+  for (int round = 0; round < 200; ++round) {
+    for (int n = 2; n <= 21; ++n) hosts.at(fmt::format("h{}", n)).slow = n % 4 == round % 4;
+    wait(300ms);
+  }
+  EXPECT_EQ(learners_added, 0u);
+}
+
 // Forty seats: at the rate for slow ones, the last would not even be begun when it was down.
 TEST_F(Seats, AllSeatsOfAMachineThatVanishesAreReplacedWellBeforeTheyAreDown) {
   const auto host = [](int number) { return HostId{fmt::format("h{}", number)}; };

@@ -118,6 +118,14 @@ TEST_F(DeadlineMeters, ASeatIsLateIfItAloneMissesOverATenthOfAMinutesSteps) {
   EXPECT_FALSE(meter.is_late(2, now));
 }
 
+TEST_F(DeadlineMeters, ASeatWhoseStallsHaveCeasedIsNotLate) {
+  for (int steps = 0; steps < 20s / kTick; ++steps) step({1ms, 2ms, steps % 2 == 0 ? 100ms : 3ms});
+  for (int steps = 0; steps < 41s / kTick; ++steps) step({1ms, 2ms, 3ms});
+  EXPECT_FALSE(meter.is_late(2, now));
+  step({1ms, 2ms, 100ms});
+  EXPECT_TRUE(meter.is_late(2, now)) << "they have begun again";
+}
+
 TEST_F(DeadlineMeters, NoSeatIsLateIfTheyTakeTurns) {
   for (int steps = 0; steps < 2min / kTick; ++steps) {
     steps % 3 == 0 ? step({1ms, 20ms, 1ms}) : step({1ms, 1ms, 20ms});
