@@ -66,6 +66,7 @@ BenchSession::BenchSession(const Plan& plan, size_t places, double skew)
   for (size_t place = 0; place < places; ++place)
     wanted += connections_wanted(pace_of(place).highest());
   connection_supply_ = connections_allowed() / wanted;
+  spare_connections_ = std::max(0.0, connections_allowed() - wanted);
 
   run_.start = run_.measured_from = run_.end = RealTime::max();
   run_.overload = plan.payments.caller.accept_refusal;
@@ -108,12 +109,18 @@ load::ArrivalRate BenchSession::pace_of(size_t place) const {
   return pace;
 }
 
+// If file descriptors are short, the spare ones are shared by the guests' mean rates. A guest with
+// fewer connections than its mean rate times its latency falls behind for as long as that lasts.
 load::GuestClient::Options BenchSession::caller_of(size_t place) const {
   load::GuestClient::Options options = plan_.payments.caller;
   const double most_growth = to_seconds(plan_.connections_for) / kUsualSeconds;
-  const double growth = std::min(options.http.pipeline > 1 ? 1 : most_growth, connection_supply_);
-  options.http.connections = std::clamp<size_t>(
-      connections_wanted(pace_of(place).highest()) * growth, 1, options.http.connections);
+  const double wanted = connections_wanted(pace_of(place).highest());
+  const double growth = options.http.pipeline > 1 ? 1 : most_growth;
+  const double share =
+      wanted * std::min(1.0, connection_supply_) + spare_connections_ * rates_[place] / plan_.rate;
+  const double allowed =
+      connection_supply_ >= growth ? wanted * growth : std::min(wanted * growth, share);
+  options.http.connections = std::clamp<size_t>(allowed, 1, options.http.connections);
   return options;
 }
 

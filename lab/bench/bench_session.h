@@ -45,6 +45,7 @@ class BenchSession {
   const std::vector<double> rates_;
   const Bodies bodies_;
   double connection_supply_ = 1;  // The connections that may be opened, over those wanted.
+  double spare_connections_ = 0;  // The same, less those wanted.
   BenchRun run_;
   std::mutex mutex_;
   Observations observed_;
