@@ -192,6 +192,66 @@ uint64_t time_a_guest_amid_noise(uint64_t seed, bool tracing, Duration length, H
 
 }  // namespace
 
+namespace {
+
+// One stall in ten takes every process, and the others take 44% of them.
+void steal_a_third(Simulation& run, Random random, Instant end) {
+  if (run.world.scheduler.now() >= end) return;
+  const auto draw = [&] { return static_cast<double>(1 + random.below(1'000'000)) / 1e6; };
+  const auto lasts = std::chrono::round<Duration>(20ms * std::pow(15, draw()));
+  const int share = random.percent(10) ? 100 : 44;
+  for (const Role role : {Role::kHost, Role::kGateway, Role::kController}) {
+    for (Machine* machine : run.fleet.with_role(role)) {
+      if (random.percent(share)) machine->node->process.loop.pause_for(lasts);
+    }
+  }
+  const auto calm = std::chrono::round<Duration>(-50ms * std::log(draw()));
+  run.world.scheduler.after(lasts + calm, [=, &run] { steal_a_third(run, random, end); });
+}
+
+// Sorted. The guest gets a request every `gap` until `end`.
+std::vector<Duration> time_replies(Simulation& run, SimulatedRig& rig, Duration gap, Instant end) {
+  std::vector<Duration> latencies;
+  size_t asked = 0;
+  for (; run.world.scheduler.now() < end; ++asked, run.world.scheduler.run_for(gap)) {
+    rig.ask(key::SpyRole::kReceiver, "/", [&, sent = rig.now()](const auto& reply) {
+      if (!reply) run.narration.violation("an honest guest's request is not answered");
+      latencies.push_back(reply->received - sent);
+    });
+  }
+  if (!run.world.scheduler.run_until([&] { return latencies.size() == asked; }, 10s))
+    run.narration.violation("an honest guest's request is never answered");
+  std::ranges::sort(latencies);
+  return latencies;
+}
+
+}  // namespace
+
+uint64_t stolen_cpu(uint64_t seed, bool tracing, Duration length) {
+  Simulation::Setup setup = draw_quiet_setup(seed);
+  setup.fleet.has_shared_disk = false;
+  setup.fleet.spare_memory_mib = kTightMemoryMib;
+  Simulation run(seed, tracing, setup);
+  run.fleet.stop_recording();
+  SimulatedRig rig(run);
+  TERCET_CHECK(rig.deploy({key::SpyRole::kReceiver, "honest", {"h1", "h2", "h3"}, 600}));
+  const Duration gap = seed % 2 == 0 ? 5ms : 45ms;
+  const auto time_for = [&](Duration span) {
+    return time_replies(run, rig, gap, run.world.scheduler.now() + span);
+  };
+  time_for(2s);
+  steal_a_third(run, Random(seed), run.world.scheduler.now() + length);
+  const std::vector<Duration> amid = time_for(length);
+  time_for(10s);
+  const std::vector<Duration> after = time_for(2s);
+  const GuestReport report = run.report_of(rig.receiver()).value();
+  fmt::print("seed {}: p50 {} ms, p99 {} ms; {} slips, {:.0f} bits; 10 s later, p50 {} ms\n", seed,
+             amid[amid.size() / 2] / 1ms, amid[amid.size() * 99 / 100] / 1ms, report.slips,
+             report.leak.value.bits_owed(), after[after.size() / 2] / 1ms);
+  if (after.back() > 25ms) run.narration.violation("a wait has outlasted the stalls");
+  return run.narration.fingerprint();
+}
+
 uint64_t noisy_machines(uint64_t seed, bool tracing, Duration length) {
   return time_a_guest_amid_noise(seed, tracing, length, Help::kBystanders);
 }

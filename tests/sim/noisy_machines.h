@@ -24,4 +24,8 @@ uint64_t common_stalls(uint64_t seed, bool tracing, Duration length);
 // They do so every two minutes, and for 15 s the guest's own three stall often, each by itself.
 uint64_t one_bad_spell(uint64_t seed, bool tracing, Duration length);
 
+// Every process of the cluster is frozen for a third of `length`, as by tools/stall. It prints an
+// honest guest's latency and debt. It must be refused nothing, and be prompt again 10 s later.
+uint64_t stolen_cpu(uint64_t seed, bool tracing, Duration length);
+
 }  // namespace tercet::sim

@@ -219,7 +219,7 @@ std::optional<VirtualTime> ReleaseGate::next_try(VirtualTime now,
   }
   return std::max({due_under(hold_), due_under(floor_), due_under(for_queue_),
                    due_under(for_large_body_), due_under(for_long_output_), for_work,
-                   due_under(lasting_), due_under(for_debt)});
+                   due_under(lasting_), due_under(for_stalls_), due_under(for_debt)});
 }
 
 }  // namespace tercet::protocol

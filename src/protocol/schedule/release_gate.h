@@ -99,6 +99,8 @@ class ReleaseGate {
   void set_floor(const Hold& floor) { floor_ = floor; }
   // Likewise, for a queue that is growing or draining.
   void make_room(const Hold& room) { for_queue_ = room; }
+  // Likewise, until this is called again. See StallCover.
+  void cover_stalls(Rung rung) { for_stalls_ = {rung, kNever}; }
   // The guest handles a large body from this time on, so its outputs wait longer for a while. That
   // begins only when this time is due: how much sooner a notice had come must not show.
   void note_large_body(VirtualTime at, bool is_long = false) { large_bodies_.emplace(at, is_long); }
@@ -123,7 +125,8 @@ class ReleaseGate {
   Rung held_rung(VirtualTime now) const {
     return std::max({hold_.rung_at(now), floor_.rung_at(now), for_queue_.rung_at(now),
                      for_large_body_.rung_at(now), for_long_output_.rung_at(now),
-                     rung_for_work(now), lasting_.rung, meter_ ? meter_->rung(now) : 0});
+                     rung_for_work(now), lasting_.rung, for_stalls_.rung,
+                     meter_ ? meter_->rung(now) : 0});
   }
   Rung rung_for_work(VirtualTime now) const;
   const Hold& hold() const { return hold_; }
@@ -167,6 +170,7 @@ class ReleaseGate {
   Hold hold_;
   Hold floor_;
   Hold for_queue_;
+  Hold for_stalls_;
   Hold for_large_body_;
   Hold for_long_output_;
   std::set<std::pair<VirtualTime, bool>> large_bodies_;  // Not yet due.
