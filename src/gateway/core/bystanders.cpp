@@ -130,6 +130,16 @@ void Bystanders::end_calls_through(RealTime call, RealTime at) {
   ended_through_ = std::max(ended_through_, call);
 }
 
+// A gateway that has stalled asks late, so the time counts from the question.
+RealTime Bystanders::doubted_at(RealTime call) const {
+  if (call <= ended_through_) return RealTime::max();
+  RealTime silent_since = call;
+  for (const auto& [to, channel] : channels_) {
+    if (channel.has_answered) silent_since = std::max(silent_since, channel.awaited_since);
+  }
+  return silent_since == RealTime::max() ? silent_since : round_down(silent_since, kGrid) + kPrompt;
+}
+
 // A step that has been given up on is still judged after those before it, by the Timetable.
 RealTime Bystanders::clears_at(RealTime call, Duration deadline) const {
   const auto found = calls_.find(call);

@@ -17,6 +17,9 @@
 //   2. The quickest answer counts, and a lone survivor is not asked. So one bystander that is
 //      slow or lost delays nothing.
 //   3. If none is prompt for kLongestWait, nothing more waits until one is prompt again.
+//
+// Bystanders that are all lost at once look like a stall. So after kPrompt of silence, a guest's
+// ScheduledEgress looks whether its seats have answered all the same. That look is metered.
 #pragma once
 
 #include <map>
@@ -48,6 +51,8 @@ class Bystanders {
   std::optional<RealTime> call_roll(RealTime tick);
   // When the step of that call may be judged. If that is after now, ask again then.
   RealTime clears_at(RealTime call, Duration deadline) const;
+  // When all will have been silent for kPrompt since that call. RealTime::max() once it has ended.
+  RealTime doubted_at(RealTime call) const;
 
   size_t count_in_touch() const;
   uint64_t late_calls() const { return late_calls_; }

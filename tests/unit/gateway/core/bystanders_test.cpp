@@ -154,16 +154,38 @@ TEST_F(WithBystanders, NoReplyWaitsForOnesThatWereKilled) {
   EXPECT_EQ(gateway->counters().bystanders, 1u);
 }
 
-TEST_F(WithBystanders, OnesThatFallSilentAreWaitedForOnce) {
+TEST_F(WithBystanders, OnesThatFallSilentAreWaitedForBrieflyAndThenNoMore) {
   pause(posts, 10s);
-  const Duration first = time_a_reply();
-  EXPECT_GT(first, Bystanders::kLongestWait);
-  EXPECT_LT(first, Bystanders::kLongestWait + 100ms);
+  const sim::Instant given_up = world.scheduler.now() + Bystanders::kLongestWait;
+  while (world.scheduler.now() < given_up) ASSERT_LE(time_a_reply(), Bystanders::kPrompt + 16ms);
   for (int reply = 0; reply < 300; ++reply) ASSERT_LE(time_a_reply(), kPromptReply);
   send_steadily(10s);
   pause(posts, 100ms);
   EXPECT_GT(time_a_reply(), 100ms) << "they are heeded again";
   EXPECT_EQ(report().slips, 0u);
+}
+
+TEST_F(WithBystanders, OnesThatFallSilentHoldUpABusyGuestAsBriefly) {
+  pause(posts, 10s);
+  const size_t first = answers.size();
+  const sim::Instant began = world.scheduler.now();
+  send_steadily(1s);
+  world.scheduler.run_for(100ms);
+  for (size_t at = first; at < answers.size(); ++at) {
+    ASSERT_EQ(answers[at].verdict, Verdict::kReplied);
+    ASSERT_LE(answers[at].when - began, (at - first) * 5ms + Bystanders::kPrompt + 16ms);
+  }
+  EXPECT_EQ(report().leak.value.bits(), 0);
+}
+
+// Either of the late hosts could have ended the wait, by being on time.
+TEST_F(WithBystanders, AWaitThatOneHostDecidesIsCharged) {
+  pause(posts, 10s);
+  for (const size_t host : {0, 1}) machines.at(host).process->loop.pause_for(80ms);
+  EXPECT_GT(time_a_reply(), 90ms);
+  EXPECT_EQ(report().slips, 0u);
+  EXPECT_EQ(report().leak.value.tries_with_one_copy, 1u);
+  EXPECT_GT(report().leak.value.bits(), 0);
 }
 
 TEST_F(WithBystanders, OnesThatAreAlwaysSlowAreNotWaitedFor) {
