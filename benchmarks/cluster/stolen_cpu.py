@@ -46,7 +46,8 @@ def describe(at_the_end: Sequence[Guest], later: Sequence[Guest], last_waits: di
 def stall_and_watch(pids: Iterable[int], seconds: int, status: Status) -> str:
     subprocess.run([STALL, f"--share={SHARE_OF_TIME}", *(f"--also={pid}" for pid in pids), str(LONGEST_MS),
                     "sleep", str(seconds)], check=True)
-    ended, last_waits = time.monotonic(), {}
+    ended = time.monotonic()
+    last_waits: dict[str, float] = {}
     at_the_end = guests = status()["guests"]
     while (passed := time.monotonic() - ended) < WATCHED_SECONDS:
         last_waits |= {guest["name"]: passed for guest in guests if guest["rung"]}
