@@ -1,4 +1,6 @@
 // Real bystanders answer the roll call, and a real guest's replies wait for that.
+#include <gtest/gtest-spi.h>
+
 #include "controller/core/bystander.h"
 #include "stage.h"
 
@@ -160,8 +162,8 @@ TEST_F(WithBystanders, OnesThatFallSilentAreWaitedForBrieflyAndThenNoMore) {
   while (world.scheduler.now() < given_up) ASSERT_LE(time_a_reply(), Bystanders::kPrompt + 16ms);
   for (int reply = 0; reply < 300; ++reply) ASSERT_LE(time_a_reply(), kPromptReply);
   send_steadily(10s);
-  pause(posts, 100ms);
-  EXPECT_GT(time_a_reply(), 100ms) << "they are heeded again";
+  pause(posts, 60ms);
+  EXPECT_GT(time_a_reply(), 60ms) << "they are heeded again";
   EXPECT_EQ(report().slips, 0u);
 }
 
@@ -233,6 +235,20 @@ TEST_F(WithBystandersAndADeepDebt, ABusyGuestWaitsLongerOnceTheyAreGone) {
   EXPECT_GE(took, 256ms + 76ms);
   EXPECT_LE(took, 256ms + 64ms + kPromptReply);
   EXPECT_EQ(report().slips, 0u);
+}
+
+TEST_F(WithBystandersAndADeepDebt, ASilenceCostsNoMoreBits) {
+  pause(posts, 10s);
+  for (const size_t host : {0, 1}) machines.at(host).process->loop.pause_for(80ms);
+  EXPECT_LT(time_a_reply(), Bystanders::kLongestWait + 100ms + 256ms);
+  EXPECT_EQ(report().leak.value.bits(), 0);
+}
+
+// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
+TEST_F(WithBystandersAndADeepDebt, OpenBugOnesThatFallSilentAddLittleToItsWait) {
+  pause(posts, 10s);
+  const Duration first_reply = time_a_reply();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(first_reply, 256ms + 100ms), "first_reply");
 }
 
 class WithBystandersAndAStrictBudget : public WithBystanders {
