@@ -66,9 +66,13 @@ class EventLoop final : public Loop {
   void offload(Lane lane, Task work, Task done) override;
   std::unique_ptr<CpuMeter> make_cpu_meter() override;
   std::unique_ptr<Stopwatch> make_stopwatch() override;
-  // On lanes of their own, so that no snapshot and no client can hold up a new link. Where they
-  // must share a core with the loop, ordinary ones get a sixth of it.
-  void offload_handshake(Priority priority, Task work, Task done);
+  // Handshakes have lanes of their own, so that no snapshot and no client can hold up a new link.
+  enum class HandshakeLane {
+    kLinks,
+    kClients,     // Beside a loop that never sleeps, these get three tenths of its core,
+    kCatchingUp,  // and these get half.
+  };
+  void offload_handshake(HandshakeLane lane, Task work, Task done);
 
   Poller& poller();
   Resolver& resolver();

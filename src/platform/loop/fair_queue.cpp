@@ -9,9 +9,10 @@ namespace {
 // A turn that seems longer has most likely lost the CPU meanwhile, which is not the party's doing.
 constexpr Duration kMostCharged = 500us;
 
-// How many shares a party has, when so many are busy. The unidentified may be anybody's.
+// How many shares a party has, when so many are busy. New connections may be anybody's.
 int weight_of(Party party, int busy) {
-  return party == Party::kUrgent ? 4 * busy : party == Party::kUnidentified ? busy : 1;
+  if (party == Party::kUrgent) return 4 * busy;
+  return party == Party::kUnidentified || party == Party::kQuitters ? busy : 1;
 }
 
 }  // namespace

@@ -92,6 +92,7 @@ Poller::Poller()
 }
 
 void Poller::change(int how, int descriptor, uint32_t events, void* tag) {
+  if (descriptor == Watch::kNoDescriptor) return;
   epoll_event event{.events = events | EPOLLET, .data = {.ptr = tag}};
   TERCET_CHECK(epoll_ctl(set_.get(), how, descriptor, &event) == 0);
 }

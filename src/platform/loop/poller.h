@@ -39,6 +39,9 @@ class Poller {
   // Destroy it before closing the descriptor. That is allowed inside any callback.
   class Watch : private FairQueue::Member {
    public:
+    // For work that only takes turns with the sockets. Each expect_bytes() asks for one turn.
+    static constexpr int kNoDescriptor = -1;
+
     // At first it wants nothing.
     Watch(Poller& poller, int descriptor, Watcher& watcher, Party party = Party::kOrdinary)
         : Member(poller.queue_, party),

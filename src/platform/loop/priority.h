@@ -18,6 +18,7 @@ enum class Party : uint64_t {
   kOrdinary,
   kUnidentified,  // Clients that have asked for nothing yet.
   kStrays,        // Those that last asked for what is not here, or not for them.
+  kQuitters,      // The handshakes of sources that keep giving up: see HandshakeQueue.
   kGuests,        // And on from here: see party_of().
 };
 

@@ -1,8 +1,10 @@
 // What a client that has shown nothing can make a server's TLS hold.
 #include <openssl/ssl.h>
 
+#include <atomic>
 #include <deque>
 
+#include "common/base/aes_gcm.h"
 #include "platform/http/server.h"
 #include "platform/net/tcp_network.h"
 #include "platform/streams/tls_stream.h"
@@ -231,6 +233,21 @@ TEST_F(TlsLimits, HandshakesThatAreLeftHalfDoneCountAsBuffered) {
   EXPECT_TRUE(soon([&] { return server->counters().evicted >= 20; }));
   EXPECT_LE(server->counters().buffered_bytes, kBudget);
   EXPECT_TRUE(is_served(shake_hands()));
+}
+
+TEST_F(TlsLimits, AServerHasASessionOfOpenSslOnlyWhileItNeedsOne) {
+  static std::atomic<int> sessions;
+  const int counter = SSL_get_ex_new_index(
+      0, nullptr, [](void*, void*, CRYPTO_EX_DATA*, int, long, void*) { ++sessions; }, nullptr,
+      [](void*, void*, CRYPTO_EX_DATA*, int, long, void*) { --sessions; });
+  sessions = 0;
+  serve();
+  const RawPeer silent(loop, server->address());
+  ASSERT_TRUE(eventually([&] { return server->counters().connections == 1; }));
+  EXPECT_EQ(sessions, 0);
+  EXPECT_TRUE(is_served(shake_hands()));
+  EXPECT_EQ(sessions, AesGcm::can_be_fast() ? 1 : 2);  // One is the client's.
+  CRYPTO_free_ex_index(CRYPTO_EX_INDEX_SSL, counter);
 }
 
 TEST_P(TlsRecords, ARecordThatHasComeInPartCountsAsBuffered) {
