@@ -434,9 +434,13 @@ class GatewayRole final : public node::NodeRole {
            });
   }
 
-  Result<> listen_for_gateways() {
-    const Duration allowance = from_milliseconds(
+  Duration hop_allowance() const {
+    return from_milliseconds(
         options_.hop_allowance_ms.value_or(to_milliseconds(Relay::kUsualAllowance)));
+  }
+
+  Result<> listen_for_gateways() {
+    const Duration allowance = hop_allowance();
     if (allowance < 0ns || allowance > kLongestHop) {
       return fail("the allowance for a hop must be from 0 to {} ms", to_milliseconds(kLongestHop));
     }
@@ -578,7 +582,11 @@ class GatewayRole final : public node::NodeRole {
     if (serves_tls()) TERCET_TRY(load_certificates());
     const auto tls = certificates_ ? certificates_->tls() : nullptr;
     auto clients = ClientThreads::start(
-        node_.loop(), routes_, {options_.listen, tls, options_.threads},
+        node_.loop(), routes_,
+        {.listen = options_.listen,
+         .tls = tls,
+         .threads = options_.threads,
+         .hop_allowance = hop_allowance()},
         {[this](GuestId guest, const ClientInput& input, Await await, Respond respond,
                 Arrival arrival) {
            intake_.offer(guest, {arrival.connection, arrival.request}, input, std::move(respond),

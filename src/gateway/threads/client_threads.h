@@ -30,6 +30,7 @@ class ClientThreads {
     // third of a core. A fuller thread is still writing replies when it should read for the next
     // tick. See journal/what-the-archive-cost-a-reply.md.
     size_t connections_to_fill_a_thread = 384;
+    Duration hop_allowance{};  // See Relay.
   };
 
   // `core` is called on `loop`, and must not answer after this has been destroyed.

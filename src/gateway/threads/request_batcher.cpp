@@ -24,10 +24,12 @@ constexpr Duration kWatchfulAfterPassingOn = 10s;
 
 }  // namespace
 
-RequestBatcher::RequestBatcher(Loop& loop, RouteCache& routes, CoreChannel& channel, Task wake_core)
+RequestBatcher::RequestBatcher(Loop& loop, RouteCache& routes, CoreChannel& channel,
+                               Duration hop_allowance, Task wake_core)
     : loop_(loop),
       routes_(routes),
       channel_(channel),
+      hop_allowance_(hop_allowance),
       wake_core_(std::move(wake_core)),
       draws_(loop),
       timer_(loop.make_timer([this] { on_timer(); })) {}
@@ -47,7 +49,7 @@ void RequestBatcher::add(RequestParcel::Item item, const ClientInput& input, Rea
     encode_to(parcel_.inputs, input);
   }
   ++taken_;
-  if (!routes_.is_local(item.guest)) pass_on_soon();
+  if (!routes_.is_local(item.guest)) pass_on(item.arrival.time);
 }
 
 void RequestBatcher::note_shed(GuestId guest) {
@@ -122,7 +124,11 @@ void RequestBatcher::give(RealTime read_until) {
   if (channel_.give(parcel_, read_until)) wake_core_();
 }
 
-void RequestBatcher::pass_on_soon() {
+// A request that is already late by more than a doze shows that the thread is behind. To hand such
+// requests over a few at a time would wake this core thread and the owner's thousands of times a
+// second, just when CPU is short. They go with the next pass.
+void RequestBatcher::pass_on(RealTime arrived) {
+  if (arrived < loop_.now() - hop_allowance_ - 2 * RouteCache::kLongestTick) return;
   if (std::exchange(passes_on_soon_, true)) return;
   loop_.defer([this] {
     passes_on_soon_ = false;

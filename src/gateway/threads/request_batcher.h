@@ -16,7 +16,8 @@ namespace tercet::gateway {
 
 class RequestBatcher {
  public:
-  RequestBatcher(Loop& loop, RouteCache& routes, CoreChannel& channel, Task wake_core);
+  RequestBatcher(Loop& loop, RouteCache& routes, CoreChannel& channel, Duration hop_allowance,
+                 Task wake_core);
 
   // `unready_at` is when its socket was last seen to be empty.
   void add(RequestParcel::Item item, const ClientInput& input, RealTime unready_at);
@@ -29,11 +30,12 @@ class RequestBatcher {
   void on_timer();
   void date_merged_requests();
   void give(RealTime read_until);
-  void pass_on_soon();
+  void pass_on(RealTime arrived);
 
   Loop& loop_;
   RouteCache& routes_;
   CoreChannel& channel_;
+  const Duration hop_allowance_;
   const Task wake_core_;
   SecretDraws draws_;
   RequestParcel parcel_;

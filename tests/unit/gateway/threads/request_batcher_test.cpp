@@ -12,6 +12,7 @@ namespace {
 class RequestBatcherTest : public testing::Test {
  protected:
   static constexpr GuestId kLocal{1};
+  static constexpr Duration kHopAllowance = 50ms;
 
   RequestBatcherTest() {
     table.set("shop", std::make_shared<RouteTable::Route>(RouteTable::Route{{.id = kLocal}, true}));
@@ -40,7 +41,7 @@ class RequestBatcherTest : public testing::Test {
   CoreChannel channel;
   std::vector<RealTime> wakes;
   RealTime unready_at;
-  RequestBatcher batcher{process.loop, routes, channel,
+  RequestBatcher batcher{process.loop, routes, channel, kHopAllowance,
                          [this] { wakes.push_back(process.loop.now()); }};
 };
 
@@ -92,6 +93,24 @@ TEST_F(RequestBatcherTest, ARequestForAnotherGatewayDoesNotWaitForTheTick) {
   add({1, process.loop.now()}, GuestId{2});
   world.scheduler.run_for(100us);
   EXPECT_EQ(wakes.size(), 1u);
+}
+
+TEST_F(RequestBatcherTest, NorDoesOneThatWasReadLateButCanStillMakeItsAllowance) {
+  add({1, process.loop.now()});
+  add({2, process.loop.now() - kHopAllowance + 1ms}, GuestId{2});
+  world.scheduler.run_for(100us);
+  EXPECT_EQ(wakes.size(), 1u);
+}
+
+TEST_F(RequestBatcherTest, AThreadThatIsBehindPassesRequestsOnOnceATick) {
+  add({1, process.loop.now()});
+  for (uint64_t connection = 2; connection < 12; ++connection) {
+    add({connection, process.loop.now() - 2 * kHopAllowance}, GuestId{2});
+    world.scheduler.run_for(length / 32);
+  }
+  run_until(tick + length / 4);
+  EXPECT_EQ(wakes.size(), 1u);
+  EXPECT_EQ(take_whether_in_time().size(), 11u);
 }
 
 TEST_F(RequestBatcherTest, TheCoreDoesNotWaitForAThreadThatHasGoneIdle) {
