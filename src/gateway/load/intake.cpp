@@ -1,6 +1,7 @@
 #include "gateway/load/intake.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace tercet::gateway {
 namespace {
@@ -16,6 +17,10 @@ constexpr Duration kStallsApart = 250ms;
 constexpr Duration kMostCharged = 500us;
 // Each line is given a request so often, whatever the budget.
 constexpr Duration kAssuredEvery = 4ms;
+// To read and refuse so many requests costs the core more than to serve one.
+constexpr double kRefusalsForOneReply = 16;
+// It outlasts LoadShedder::kLongestRest, for which a flood's clients may be silent.
+constexpr Duration kDemandMemory = 1s;
 
 }  // namespace
 
@@ -58,9 +63,10 @@ void Intake::enqueue(GuestId guest, Waiter waiter) {
     return waiter.respond({.verdict = Verdict::kUnavailable, .reason = LoadShedder::kReason});
   }
   if (lines_.empty()) {
-    served_at_ = waiter.since;
+    fade_demands(waiter.since);
     timer_->set(period_ends_);
   }
+  ++demands_[guest];
   push(lines_[guest], std::move(waiter));
 }
 
@@ -92,21 +98,37 @@ void Intake::serve_first(GuestId guest, Line& line) {
   shedder_.refuse_in_turn(guest, refuse, now);
 }
 
-void Intake::serve_lines() {
-  const RealTime now = loop_.now();
-  if (now >= period_ends_) begin_period(now);
-  const int64_t assured =
-      std::min(now - std::exchange(served_at_, now), kStallsApart) / kAssuredEvery;
+Duration Intake::fade_demands(RealTime now) {
+  const Duration elapsed = now - std::exchange(served_at_, now);
+  const double kept = std::exp(-to_seconds(elapsed) / to_seconds(kDemandMemory));
+  for (auto& [guest, demand] : demands_) demand *= kept;
+  std::erase_if(demands_, [](const auto& each) { return each.second < 1; });
+  return elapsed;
+}
+
+void Intake::serve_assured(RealTime now) {
+  const Duration elapsed = std::min(fade_demands(now), kStallsApart);
+  double busiest = 0;
+  for (const auto& [guest, demand] : demands_) busiest = std::max(busiest, demand);
+  const auto others = static_cast<double>(std::max<size_t>(lines_.size(), 2) - 1);
+  const double for_each_excess =
+      to_seconds(elapsed) / to_seconds(kDemandMemory) / kRefusalsForOneReply / others;
   for (auto& [guest, line] : lines_) {
     const std::deque<Waiter>& waiters = line.waiters;
     while (!waiters.empty() && shedder_.is_overdue(guest, now - waiters.front().since, now)) {
       serve_first(guest, line);
     }
-    for (int64_t left = std::max<int64_t>(assured, 2); left > 0 && !waiters.empty(); --left) {
-      serve_first(guest, line);
-    }
+    const int64_t assured = std::max<int64_t>(elapsed / kAssuredEvery, 2) +
+                            std::lround((busiest - demands_[guest]) * for_each_excess);
+    for (int64_t left = assured; left > 0 && !waiters.empty(); --left) serve_first(guest, line);
   }
   std::erase_if(lines_, [](const auto& each) { return each.second.waiters.empty(); });
+}
+
+void Intake::serve_lines() {
+  const RealTime now = loop_.now();
+  if (now >= period_ends_) begin_period(now);
+  serve_assured(now);
   while (!lines_.empty() && !is_behind_ && spent_ < budget_) {
     auto next = lines_.upper_bound(served_last_);
     if (next == lines_.end()) next = lines_.begin();

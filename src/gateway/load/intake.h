@@ -10,6 +10,10 @@
 // What finds no time waits here, in a line for each guest. The lines are served in turn, and each
 // gets 250 requests a second however far behind the core is. LoadShedder refuses what waits too
 // long. A guest's requests keep their order.
+//
+// A flood that other gateways pass on can keep the core behind even if none of it is taken, since
+// it must be read and refused. That time is part of the flood's share. So the other lines also get
+// one request between them for every 16 by which the busiest guest asks for more than they do.
 #pragma once
 
 #include <deque>
@@ -68,6 +72,9 @@ class Intake {
   void begin_period(RealTime now);
   void enqueue(GuestId guest, Waiter waiter);
   void serve_lines();
+  // Returns the time since the last call.
+  Duration fade_demands(RealTime now);
+  void serve_assured(RealTime now);
   void serve_first(GuestId guest, Line& line);
   void push(Line& line, Waiter waiter);
   Waiter pop(Line& line);
@@ -77,6 +84,7 @@ class Intake {
   LoadShedder shedder_;
   std::map<GuestId, Line> lines_;  // None is empty between callbacks.
   size_t bytes_ = 0;
+  std::map<GuestId, double> demands_;  // Requests that have lately joined each line. They fade.
   const std::unique_ptr<Timer> timer_;
   RealTime served_at_;
   GuestId served_last_;

@@ -125,6 +125,20 @@ TEST_F(IntakeTest, AQuietGuestIsTakenPromptlyHoweverLongTheCoreIsBehind) {
   EXPECT_GT(outcomes[kLoud].refusals.size(), 5000u);
 }
 
+TEST_F(IntakeTest, AFloodThatKeepsTheCoreBehindJustByComingDoesNotGetItsNeighbourRefused) {
+  add_work(1h);
+  run(5s, 15'000, 400);
+  EXPECT_TRUE(outcomes[kNeighbour].refusals.empty());
+  EXPECT_GE(outcomes[kNeighbour].taken.size(), 1990u);
+  EXPECT_LT(outcomes[kLoud].taken.size(), 3000u);
+}
+
+TEST_F(IntakeTest, TwoFloodsEarnEachOtherNothing) {
+  add_work(1h);
+  run(5s, 15'000, 15'000);
+  for (const GuestId guest : {kLoud, kNeighbour}) EXPECT_LT(outcomes[guest].taken.size(), 3000u);
+}
+
 TEST_F(IntakeTest, OneGuestsWaitingBytesLeaveRoomForAnothers) {
   add_work(1h);
   world.scheduler.run_for(100ms);
