@@ -55,9 +55,16 @@ class Bucket(http.server.ThreadingHTTPServer):
         return 200, b""
 
     def page(self, query):
-        if self.first_page_is_empty and query.get("continuation-token") != ["1+/="]:
+        """A token is 1+/= and then the last name of its page."""
+        [token], prefix = query.get("continuation-token", [""]), query["prefix"][0].removeprefix("a1/")
+        after = token.removeprefix("1+/=")
+        names = [name for name in sorted(self.objects) if name.startswith(prefix) and name > after]
+        if self.first_page_is_empty and not token.startswith("1+/="):
             return "<IsTruncated>true</IsTruncated><NextContinuationToken>1+/=</NextContinuationToken>"
-        return "".join(f"<Contents><Key>a1/{name}</Key></Contents>" for name in sorted(self.objects))
+        page = "".join(f"<Contents><Key>a1/{name}</Key></Contents>" for name in names[:1000])
+        if len(names) <= 1000:
+            return page
+        return f"{page}<IsTruncated>true</IsTruncated><NextContinuationToken>1+/={names[999]}</NextContinuationToken>"
 
 
 class BucketTest(SiteTest):

@@ -274,6 +274,8 @@ archive::Archiver::Options draw_archiver_options(Random& random) {
   archive::Archiver::Options options{.store = {.key = "the archivers' secret"}};
   if (random.percent(70)) options.store.journal_age = random.spread(100ms, 5s);
   options.store.least_filed >>= options.store.journal_age.count() % 16;
+  options.store.bundle_size = 1 + options.store.journal_age.count() % 3;
+  options.store.register_part_size >>= options.store.journal_age.count() % 19;
   if (random.percent(70)) options.snapshots.longest_replay = random.spread(300ms, 5s);
   return options;
 }

@@ -65,6 +65,8 @@ Result<std::unique_ptr<Archiver>> Archiver::open(cluster::Context context,
         "the journal is damaged, so this archiver vouches for a guest only once it has fetched it "
         "again");
   }
+  for (const Error& error : (*store)->unread_annexes())
+    context.log(error.message + ", so this archiver lacks what that had, unless its set has it");
   // A set never shrinks, or the last of three would vouch alone for what only the others had.
   if (const uint32_t size = (*store)->catalog().set_size(); size > self.set_size) {
     context.log(fmt::format("its folder is of a set of {0}, so it takes --set-size {0}", size));
@@ -213,25 +215,41 @@ bool Archiver::serve_peer(Connection& connection, const ArchiverHello& hello) {
     if (!store_->catalog().find(pages->succession)) return false;
     connection.cold_giver.emplace(context_.loop, *connection.link,
                                   cold_.shelf_of(pages->succession).file);
-  } else if (std::holds_alternative<AskCopies>(hello.purpose)) {
-    answer(connection, encode(AskCopies::Answer{membership_.view(), refiller_->list_copies()}));
+  } else if (const auto* asked = std::get_if<AskCopies>(&hello.purpose)) {
+    answer(connection,
+           encode(AskCopies::Answer{membership_.view(), refiller_->list_copies(*asked)}));
   } else {
     answer(connection, encode(AskUnlisted::Answer{}));
   }
   return true;
 }
 
-PeerState Archiver::give_state() const {
-  PeerState state{.kept_register = register_.kept()};
-  for (const auto& [id, succession] : store_->catalog().successions())
-    state.standings.push_back(store_->catalog().standing_of(id));
+PeerState Archiver::give_state(uint64_t after_bundle) const {
+  constexpr size_t kBundlesInAGreeting = 2;
+  const Catalog& catalog = store_->catalog();
+  PeerState state;
+  const auto give = [&](const Succession& each) {
+    state.standings.push_back(catalog.standing_of(each.id));
+    if (each.was_only_stopped()) state.stopped.push_back(each.id);
+  };
+  const Bundles::Page page = catalog.bundles().page_after(after_bundle, kBundlesInAGreeting);
+  for (const GuestId id : page.successions) give(*catalog.find(id));
+  if (page.has_more) {
+    state.goes_on = page.last;
+    return state;
+  }
+  for (const auto& [id, each] : catalog.successions()) give(each);
+  state.kept_register = register_.kept();
   return state;
 }
 
 void Archiver::take_states(std::vector<PeerState> states) {
   std::map<GuestId, std::vector<Standing>> by_succession;
   for (const PeerState& state : states) {
-    for (const Standing& each : state.standings) by_succession[each.succession].push_back(each);
+    std::set<GuestId> taken;  // A peer's word must count only once.
+    for (auto each = state.standings.rbegin(); each != state.standings.rend(); ++each) {
+      if (taken.insert(each->succession).second) by_succession[each->succession].push_back(*each);
+    }
   }
   for (const auto& [id, standings] : by_succession) {
     for (const Standing& each : standings) feeds_.seal(id, each.generation);
@@ -241,6 +259,15 @@ void Archiver::take_states(std::vector<PeerState> states) {
   registers.reserve(states.size());
   for (PeerState& state : states) registers.push_back(std::move(state.kept_register));
   register_.learn(std::move(registers), site_->own_set().size);
+  // Without the stop, a seal would be kept for good, and be handed back to the peers.
+  for (const PeerState& state : states) {
+    for (const GuestId id : state.stopped) {
+      const Succession* own = store_->catalog().find(id);
+      if (own && own->generation == 1 && own->notes.stopped != id &&
+          !store_->catalog().is_in_register(id))
+        store_->record(StopNotice{id, id});
+    }
+  }
 }
 
 // The scrubber may not yet have come to the file that fails a replay.
@@ -260,6 +287,7 @@ void Archiver::replay(Connection& connection, const AskReplay& asked, bool may_m
     });
     scrubber_.scrub_now(id, connection.lifetime.guard([this, id, send, try_again, mends] {
       if (scrubber_.count_mends() > mends) return try_again();
+      refiller_->ask_again(id);
       refiller_->is_damaged(id) ? refiller_->after_next_round(try_again) : send();
     }));
   };
@@ -270,6 +298,8 @@ void Archiver::replay(Connection& connection, const AskReplay& asked, bool may_m
 // A guest that runs mends it from its hosts. The Refiller sees to those that are stopped.
 void Archiver::on_damaged_file(const std::string& file, const Error& error) {
   context_.log(error.message);
+  store_->on_damaged(file);
+  refiller_->on_damaged(file);
   const Catalog& catalog = store_->catalog();
   for (const auto& [id, succession] : catalog.successions()) {
     if (!feeds_.follows(id) || !catalog.files_of(succession).contains(file)) continue;
@@ -339,11 +369,7 @@ bool Archiver::send_blob(Connections::iterator connection, const ReadBlob& asked
 }
 
 AskHealth::Answer Archiver::health() const {
-  AskHealth::Answer health;
-  for (const auto& [id, succession] : store_->catalog().successions())
-    health.guests += !succession.runs.empty();
-  health.bytes = store_->bytes() + cold_.bytes();
-  return health;
+  return {store_->catalog().count_guests(), store_->bytes() + cold_.bytes()};
 }
 
 AskRoom::Answer Archiver::room() const {
@@ -354,6 +380,8 @@ AskRoom::Answer Archiver::room() const {
   room.awaits_first_refill = refiller_->awaits_first_refill();
   if (room.spare < kMaxModuleSize) {
     for (const auto& [hash, blob] : store_->catalog().blobs()) room.blobs.push_back(checksum(hash));
+    for (const auto& [hash, bundle] : store_->catalog().bundles().modules())
+      room.blobs.push_back(checksum(hash));
   }
   return room;
 }
@@ -404,8 +432,8 @@ SuccessionSummary Archiver::summarize(const Succession& succession) const {
 
 AskSuccessions::Answer Archiver::find_successions(const AskSuccessions& asked) const {
   AskSuccessions::Answer found;
-  for (const auto& [id, succession] : store_->catalog().successions()) {
-    if (succession.runs.empty() || succession.runs.back().spec.name != asked.name) continue;
+  for (const GuestId id : store_->catalog().find_named(asked.name)) {
+    const Succession& succession = *store_->catalog().find(id);
     SuccessionSummary& summary = found.emplace_back(summarize(succession));
     const auto range =
         asked.until ? store_->catalog().range_through(succession, *asked.until) : std::nullopt;

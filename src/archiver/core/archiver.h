@@ -46,7 +46,7 @@ class Archiver {
   AskMembership::Answer membership() const;
   size_t count_followed() const { return feeds_.count_followed(); }
   const FeedServer::Counters& counters() const { return feeds_.counters(); }
-  ArchiveStore& store() { return *store_; }
+  const ArchiveStore& store() const { return *store_; }
   const ColdArchive& cold_pages() const { return cold_; }
 
  private:
@@ -84,7 +84,7 @@ class Archiver {
   void replay(Connection& connection, const AskReplay& asked, bool may_mend);
   void on_damaged_file(const std::string& file, const Error& error);
 
-  PeerState give_state() const;
+  PeerState give_state(uint64_t after_bundle) const;
   void take_states(std::vector<PeerState> states);
 
   AskRoom::Answer room() const;

@@ -57,12 +57,13 @@ void ModuleKeeper::reread(const StoredBlob& blob, Task on_damage) {
       [&disk = store_.disk(), key = store_.key(), file = blob.file] {
         return verify_sealed_file(disk, key, file);
       },
-      lifetime_.guard([this, file = blob.file, pin = store_.pin_files()](const Result<>& sound) {
-        const auto askers = being_read_.extract(file);
-        if (sound) return;
-        damaged_files_.insert(file);
-        for (const Task& task : askers.mapped()) task();
-      }));
+      lifetime_.guard(
+          [this, file = blob.file, pin = store_.pin_files({blob.file})](const Result<>& sound) {
+            const auto askers = being_read_.extract(file);
+            if (sound) return;
+            damaged_files_.insert(file);
+            for (const Task& task : askers.mapped()) task();
+          }));
 }
 
 void ModuleKeeper::fetch(const std::string& hash, const std::weak_ptr<char>& asker,
@@ -91,13 +92,13 @@ void ModuleKeeper::write(const std::string& hash, const SharedBytes& wasm) {
       }));
 }
 
-BlobUpload::BlobUpload(Loop& loop, const ArchiveStore& store, const StoredBlob& blob, Link& link,
+BlobUpload::BlobUpload(Loop& loop, ArchiveStore& store, const StoredBlob& blob, Link& link,
                        std::function<void(const Error&)> on_unreadable)
     : link_(link) {
   offload(
       loop, Lane::kBulk,
       [&disk = store.disk(), key = store.key(), blob] { return read_blob(disk, key, blob); },
-      lifetime_.guard([this, pin = store.pin_files(),
+      lifetime_.guard([this, pin = store.pin_files({blob.file}),
                        on_unreadable = std::move(on_unreadable)](Result<Bytes> content) {
         if (!content) return on_unreadable(content.error());
         content_ = std::move(*content);

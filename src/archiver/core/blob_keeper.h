@@ -48,7 +48,7 @@ class ModuleKeeper {
 class BlobUpload {
  public:
   // `on_unreadable` may destroy it.
-  BlobUpload(Loop& loop, const ArchiveStore& store, const StoredBlob& blob, Link& link,
+  BlobUpload(Loop& loop, ArchiveStore& store, const StoredBlob& blob, Link& link,
              std::function<void(const Error&)> on_unreadable);
 
   void on_acknowledgement();

@@ -28,6 +28,10 @@ Bytes key_of_cold_pages(const Secret& key_of_files, GuestId succession) {
          keyed_hash(key, encode(ByteView("cold pages"), succession, 1));
 }
 
+std::string name_of_page_file(GuestId succession) {
+  return storage::file_name(storage::kColdPagesPrefix, succession.value);
+}
+
 std::shared_ptr<cold::PageFile> archived_page_file(Disk& disk, const Secret& key_of_files,
                                                    GuestId succession, cold::CacheLimits limits) {
   const auto open = [&disk, succession, key = key_of_cold_pages(key_of_files, succession)] {
@@ -213,6 +217,7 @@ void ColdArchive::do_housekeeping() {
 
 void ColdArchive::drop_what_is_not_named() {
   const auto roots = roots_in_catalog();
+  const std::set<std::string> pinned = store_.pinned_files();
   for (auto next = entries_.begin(); next != entries_.end();) {
     const auto at = next++;
     Entry& entry = at->second;
@@ -225,11 +230,11 @@ void ColdArchive::drop_what_is_not_named() {
     const Succession* succession = store_.catalog().find(at->first);
     if (!entry.named.empty() || (succession && !succession->runs.empty())) continue;
     entry.shelf.stored = entry.shelf.fetched = nullptr;
-    if (entry.fetch || !dropped.empty() || store_.are_files_pinned()) continue;
+    const std::string file = name_of_page_file(at->first);
+    if (entry.fetch || !dropped.empty() || pinned.contains(file)) continue;
     entry.shelf.file->close();
     // It takes no time: a large file's blocks are freed later.
-    std::ignore =
-        store_.disk().remove(storage::file_name(storage::kColdPagesPrefix, at->first.value));
+    std::ignore = store_.disk().remove(file);
     const std::lock_guard lock(entries_mutex_);
     entries_.erase(at);
   }

@@ -12,6 +12,7 @@ namespace tercet::archive {
 
 // Of the succession's file, and of nothing else.
 Bytes key_of_cold_pages(const Secret& key_of_files, GuestId succession);
+std::string name_of_page_file(GuestId succession);
 std::shared_ptr<cold::PageFile> archived_page_file(Disk& disk, const Secret& key_of_files,
                                                    GuestId succession,
                                                    cold::CacheLimits limits = {});

@@ -104,18 +104,19 @@ void CopyVerifier::read_files(GuestId succession, Verification& verification) {
       loop_, Lane::kBulk,
       [&disk = store_.disk(), key = store_.key(), files = files_to_replay(store_.catalog(), *range),
        pages = verification.pages] { return verify_files(disk, key, files, pages); },
-      verification.lifetime.guard([this, succession, &verification, last = run->last,
-                                   pin = store_.pin_files()](const VerifiedFiles& files) {
-        verification.damaged_through = files.damage.empty() ? 0 : last;
-        if (!files.damage.empty()) verification.verdict.damage = files.damage;
-        for (const StoredBlob& module : files.damaged_modules)
-          modules_.fetch_again(module, verification.lifetime);
-        verification.page_bounds = {0};
-        for (const uint32_t region : files.regions.value_or(std::vector<uint32_t>()))
-          verification.page_bounds.push_back((region + 1) * cold::kRegionPages);
-        if (!files.regions) on_damaged_pages(succession, verification);
-        read_pages(succession, verification);
-      }));
+      verification.lifetime.guard(
+          [this, succession, &verification, last = run->last,
+           pin = pin_for_replay(store_, *range)](const VerifiedFiles& files) {
+            verification.damaged_through = files.damage.empty() ? 0 : last;
+            if (!files.damage.empty()) verification.verdict.damage = files.damage;
+            for (const StoredBlob& module : files.damaged_modules)
+              modules_.fetch_again(module, verification.lifetime);
+            verification.page_bounds = {0};
+            for (const uint32_t region : files.regions.value_or(std::vector<uint32_t>()))
+              verification.page_bounds.push_back((region + 1) * cold::kRegionPages);
+            if (!files.regions) on_damaged_pages(succession, verification);
+            read_pages(succession, verification);
+          }));
 }
 
 // It goes on past damage, so that one fetch mends all.

@@ -44,17 +44,35 @@ bool FileScrubber::has_damaged_module(const Succession& succession) const {
                              [this](const StoredBlob& module) { return is_damaged(module.file); });
 }
 
+// A round has all that is loose, and as many bundles as it can read in its period. So running
+// guests do not wait for a day's stopped ones.
 std::vector<host::DiskScrubber::Step> FileScrubber::list_steps() {
-  constexpr uint64_t kCostOfOpening = 64 << 10;
+  constexpr size_t kBundlesInARound = 12;
   std::erase_if(damaged_, [this](const std::string& file) { return !store_.keeps(file); });
   std::vector<host::DiskScrubber::Step> steps;
-  for (const auto& item : store_.catalog().files()) {
-    steps.emplace_back([this, item](const host::DiskScrubber::Done& done) {
-      const uint64_t cost = store_.keeps(item.first) ? item.second + kCostOfOpening : 0;
-      scrub(item.first, [done, cost] { done(cost, /*is_finished=*/true); });
+  const auto add_step = [&](std::function<FileSizes()> list) {
+    steps.emplace_back([this, list = std::move(list), left = std::make_shared<FileSizes>()](
+                           const host::DiskScrubber::Done& done) {
+      if (left->empty()) *left = list();
+      scrub_next(*left, done);
     });
-  }
+  };
+  if (!store_.catalog().loose_files().empty())
+    add_step([this] { return store_.catalog().loose_files(); });
+  const Bundles& bundles = store_.catalog().bundles();
+  const Bundles::Page page = bundles.page_after(last_bundle_, kBundlesInARound);
+  for (const Bundles::Number number : page.numbers)
+    add_step([&bundles, number] { return bundles.files_in(number); });
+  last_bundle_ = page.has_more ? page.last : 0;
   return steps;
+}
+
+void FileScrubber::scrub_next(FileSizes& left, const host::DiskScrubber::Done& done) {
+  constexpr uint64_t kCostOfOpening = 64 << 10;
+  if (left.empty()) return done(0, /*is_finished=*/true);
+  const auto next = left.extract(left.begin());
+  const uint64_t cost = store_.keeps(next.key()) ? next.mapped() + kCostOfOpening : 0;
+  scrub(next.key(), [done, cost, is_finished = left.empty()] { done(cost, is_finished); });
 }
 
 void FileScrubber::scrub_now(GuestId succession, Task done) {

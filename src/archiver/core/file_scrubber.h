@@ -26,6 +26,7 @@ class FileScrubber {
 
  private:
   std::vector<host::DiskScrubber::Step> list_steps();
+  void scrub_next(FileSizes& left, const host::DiskScrubber::Done& done);
   void scrub_each(std::set<std::string> files, Task done);
   void scrub(const std::string& file, Task done);
 
@@ -34,6 +35,7 @@ class FileScrubber {
   const bool keeps_parity_;
   const OnDamage on_damage_;
   uint64_t mends_ = 0;
+  Bundles::Number last_bundle_ = 0;  // Of the last round.
   std::set<std::string> damaged_;
   host::DiskScrubber pace_;
   Lifetime lifetime_;

@@ -8,7 +8,6 @@
 #include "common/spec/replica_memory.h"
 #include "guest/cold/tree_scrub.h"
 #include "guest/replica/replica.h"
-#include "host/storage/file_name.h"
 #include "host/storage/snapshot_file.h"
 
 namespace tercet::archive {
@@ -79,6 +78,15 @@ ReplayFiles files_to_replay(const Catalog& catalog, const ReplayRange& range) {
   return files;
 }
 
+std::shared_ptr<const void> pin_for_replay(ArchiveStore& store, const ReplayRange& range) {
+  const ReplayFiles files = files_to_replay(store.catalog(), range);
+  std::vector<std::string> names = files.logs;
+  names.push_back(files.snapshot);
+  for (const StoredBlob& module : files.modules) names.push_back(module.file);
+  names.push_back(name_of_page_file(succession_of(range.run->spec)));
+  return store.pin_files(std::move(names));
+}
+
 void ReplayQueue::add(const AskReplay& asked, WallTime now, std::weak_ptr<char> asker, Done done) {
   waiting_.push_back({asked, now - loop_.wall_time(), std::move(asker), std::move(done)});
   start_next();
@@ -119,7 +127,7 @@ void ReplayQueue::start_next() {
     } else if (!range->run->has_open_entries() && !store_.is_closing()) {
       task();
     } else {
-      store_.when_closed(task);
+      store_.when_closed(next.asked.succession, task);
     }
   }
 }
@@ -138,7 +146,7 @@ void ReplayQueue::start(const AskReplay& asked, Duration calendar_lag, const Don
   std::optional<ColdReplayFiles> cold_files;
   cold::SharedVersion cold_base;
   if (may_have_cold_pages(*range)) {
-    cold_files = {storage::file_name(storage::kColdPagesPrefix, asked.succession.value),
+    cold_files = {name_of_page_file(asked.succession),
                   store_.draw_name(ColdReplayFiles::kScratchKind)};
     cold_base = cold_.version_of(asked.succession, range->base->cold);
     // A node that has been mended since the snapshot may have its children beyond the file's old
@@ -177,7 +185,7 @@ void ReplayQueue::start(const AskReplay& asked, Duration calendar_lag, const Don
         return Exported{spec, {spec.origin, file, state.size()}, *cold};
       },
       lifetime_.guard([this, done, succession = asked.succession,
-                       pin = store_.pin_files()](Result<Exported> exported) {
+                       pin = pin_for_replay(store_, *range)](Result<Exported> exported) {
         if (!exported) return done({exported.error().message});
         TERCET_PROBE("archiver: replayed a guest");
         StoredBlob& blob = exported->blob;

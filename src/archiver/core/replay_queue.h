@@ -10,6 +10,8 @@
 namespace tercet::archive {
 
 ReplayFiles files_to_replay(const Catalog& catalog, const ReplayRange& range);
+// Those files, and that of its cold pages.
+std::shared_ptr<const void> pin_for_replay(ArchiveStore& store, const ReplayRange& range);
 
 class ReplayQueue {
  public:

@@ -104,13 +104,23 @@ void SetMembership::greet(const std::string& id, Peer& peer) {
       return retry_->set(loop_.now() + kBetweenGreetings);
     on_answer(peer, std::move(all[0].second));
   };
-  peer.greeting = ArchiverPoll::ask(loop_, network_, {{id, peer.address}},
-                                    Greeting{{self_, start_}}, kGreetingPatience, on_answers);
+  peer.greeting =
+      ArchiverPoll::ask(loop_, network_, {{id, peer.address}}, Greeting{{self_, start_}, peer.read},
+                        kGreetingPatience, on_answers);
 }
 
 void SetMembership::on_answer(Peer& peer, Greeting::Answer answer) {
   note_start(peer, answer.start);
-  peer.heard = std::move(answer.state);
+  PeerState& state = answer.state;
+  if (peer.read.start != answer.start) peer.first_pages = {};
+  PeerState& all = peer.first_pages;
+  all.standings.insert(all.standings.end(), state.standings.begin(), state.standings.end());
+  all.stopped.insert(all.stopped.end(), state.stopped.begin(), state.stopped.end());
+  peer.read = state.goes_on ? BundlesRead{answer.start, *state.goes_on} : BundlesRead{};
+  if (state.goes_on) return advance();
+  state.standings = std::exchange(all.standings, {});
+  state.stopped = std::exchange(all.stopped, {});
+  peer.heard = std::move(state);
   for (const ArchiverAddress& named : answer.peers) {
     if (named.id != self_ && !peers_.contains(named.id)) peers_[named.id].address = named.address;
   }
@@ -128,7 +138,8 @@ std::optional<Greeting::Answer> SetMembership::on_greeting(const Greeting& greet
   if (found->second.former_starts.contains(greeting.from.id)) return Greeting::Answer{};
   note_start(found->second, greeting.from.id);
   publish(counts());
-  return Greeting::Answer{start_, peers(), handler_.give()};
+  return Greeting::Answer{start_, peers(),
+                          handler_.give(greeting.read.start == start_ ? greeting.read.last : 0)};
 }
 
 void SetMembership::note_start(Peer& peer, uint64_t start) {

@@ -34,7 +34,7 @@ struct ListedSet {
 class SetMembership {
  public:
   struct Handler {
-    std::function<PeerState()> give;
+    std::function<PeerState(uint64_t after_bundle)> give;
     // From each peer. The archiver counts from then on, so this must record what it takes.
     std::function<void(std::vector<PeerState>)> take;
     Task on_view_changed;
@@ -66,6 +66,8 @@ class SetMembership {
     uint64_t start = 0;                // Zero until it has greeted or answered this start.
     std::set<uint64_t> former_starts;  // A greeting may come late.
     std::optional<PeerState> heard;    // Only until this archiver counts.
+    PeerState first_pages;             // Until it is heard,
+    BundlesRead read;                  // and how far those go.
     std::unique_ptr<ArchiverPoll> greeting;
   };
 

@@ -59,10 +59,7 @@ ListedSet SiteWatcher::own_set() const {
   return set;
 }
 
-bool SiteWatcher::lists(GuestId succession) const {
-  return std::ranges::any_of(
-      guests_, [&](const auto& guest) { return guest.second.succession == succession; });
-}
+bool SiteWatcher::lists(GuestId succession) const { return successions_.contains(succession); }
 
 void SiteWatcher::register_self() {
   register_timer_->set(context_.loop.now() + kRegisterPeriod);
@@ -90,6 +87,7 @@ void SiteWatcher::follow(const std::vector<Store::Item>& changes) {
     }
     if (!item.key.starts_with(keys::kSpecs)) continue;
     const std::string name = item.key.substr(keys::kSpecs.size());
+    if (guests_.contains(name)) successions_.erase(successions_.find(guests_.at(name).succession));
     if (!item.value) {
       guests_.erase(name);
     } else if (const auto spec = decode<GuestSpec>(*item.value)) {
@@ -99,6 +97,7 @@ void SiteWatcher::follow(const std::vector<Store::Item>& changes) {
     } else {
       guests_.try_emplace(name);
     }
+    if (guests_.contains(name)) successions_.insert(guests_.at(name).succession);
   }
 }
 

@@ -50,6 +50,7 @@ class SiteWatcher {
   const Seal seal_;
   const Task on_set_changed_;
   std::map<std::string, ListedGuest> guests_;
+  std::multiset<GuestId> successions_;  // Of those.
   cluster::Mirror mirror_;
   Format5Witness witness_{context_, mirror_, self_.id, store_};
   Store::Revision last_revision_ = -1;  // When the register timer last fired.

@@ -126,7 +126,9 @@ void SuccessionFetch::fetch_pages() {
     if (!parts_.store.keeps(file)) return finish(fail("{} has been deleted here", file));
   }
   if (versions_.size() == paged_bases_.size()) return finish({});
-  pin_ = parts_.store.pin_files();
+  std::vector<std::string> needed = shared_files_;
+  needed.push_back(name_of_page_file(succession_));
+  pin_ = parts_.store.pin_files(std::move(needed));
   const cold::PageHash root = paged_bases_[versions_.size()]->cold.ref.hash;
   const auto on_fetched = [this, root](const Result<cold::SharedVersion>& fetched) {
     if (!fetched) return finish(tl::unexpected(fetched.error()));

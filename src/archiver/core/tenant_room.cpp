@@ -37,6 +37,7 @@ void TenantRoom::measure() {
   std::erase_if(shut_out_until_, [&](const auto& each) { return each.second <= loop_.now(); });
   free_ = free_bytes_();
   used_.clear();
+  for (const auto& [tenant, use] : store_.catalog().bundles().tenants()) used_[tenant] = use.files;
   for (const auto& [id, succession] : store_.catalog().successions()) {
     if (succession.runs.empty()) continue;
     uint64_t& used = used_[succession.runs.back().spec.tenant];

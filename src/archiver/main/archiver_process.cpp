@@ -8,6 +8,7 @@
 #include "archiver/core/archiver.h"
 #include "archiver/main/replay_process.h"
 #include "archiver/s3/s3_copy.h"
+#include "archiver/s3/s3_fill.h"
 #include "node/core/node.h"
 #include "platform/disk/folder_disk.h"
 
@@ -65,6 +66,8 @@ class ArchiverRole final : public node::NodeRole {
     TERCET_TRY(archiver);
     archiver_ = std::move(*archiver);
     if (*s3) {
+      TERCET_TRY(s3_fill_->go_on(archiver_->store().catalog(),
+                                 [](const std::string& line) { spdlog::info("{}", line); }));
       s3_copy_.emplace(S3Copy::Options{
           **s3, options_.data_dir, archiver_->store().key(), archiver_->store().last_block(),
           std::bind_front(&ColdArchive::find_version, &archiver_->cold_pages()),
@@ -109,7 +112,10 @@ class ArchiverRole final : public node::NodeRole {
       return fail("--s3-url needs --credentials, or the copy would not be encrypted");
     const Result<S3Location> location = S3Location::parse(options_.s3_url, self().id);
     TERCET_TRY(location);
-    const Result<bool> is_filled = fill_from_s3(*location, *disk_, key_of_files(key));
+    auto fill = std::make_unique<S3Fill>(std::move(disk_), *location);
+    s3_fill_ = fill.get();
+    disk_ = std::move(fill);
+    const Result<bool> is_filled = s3_fill_->begin(key_of_files(key));
     if (!is_filled)
       return fail("--data-dir is empty, and S3 cannot be read: {}", is_filled.error().message);
     if (*is_filled) spdlog::info("fetched the archive from S3");
@@ -129,6 +135,7 @@ class ArchiverRole final : public node::NodeRole {
   node::Node& node_;
   const ArchiverProcessOptions& options_;
   std::unique_ptr<Disk> disk_;
+  S3Fill* s3_fill_ = nullptr;  // That disk, if it has a copy in S3.
   std::unique_ptr<Archiver> archiver_;
   std::optional<S3Copy> s3_copy_;
 };

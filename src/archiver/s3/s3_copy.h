@@ -1,8 +1,11 @@
-// Keeps a copy of an archiver's catalog, closed files and cold pages in S3, and fetches it back.
+// Keeps a copy of an archiver's catalog, closed files and cold pages in S3. S3Fill fetches it back.
 //
-// The files are encrypted already, and go as they are, in objects of 16 MiB: FILE.0, FILE.1 and on.
-// page_objects.h says how the cold pages go.
+// file_objects.h and page_objects.h say how those lie there.
 // It works on threads of its own and only reads the folder, so no call ever waits for S3.
+//
+// A round compares the folder's catalog with the one in S3, and opens only the bundles that one of
+// them lacks. All are opened when a pass of the ObjectList has ended, to put back what S3 has lost
+// and to delete what nothing names.
 //
 // Invariants:
 //
@@ -17,13 +20,11 @@
 #include <filesystem>
 #include <thread>
 
+#include "archiver/s3/object_list.h"
 #include "archiver/s3/page_upload.h"
 #include "archiver/store/catalog_file.h"
 
 namespace tercet::archive {
-
-// Blocks. If `disk` has no catalog and S3 has one, it fetches that archive, and returns true.
-Result<bool> fill_from_s3(const S3Location& location, Disk& disk, const Secret& key);
 
 class S3Copy {
  public:
@@ -44,11 +45,14 @@ class S3Copy {
  private:
   void run(const std::stop_token& stop);
   Result<> copy_if_changed(const std::stop_token& stop);
-  Result<Catalog> fetch_catalog_if_ours(S3Folder& s3, const std::set<std::string>& objects,
-                                        ByteView in_folder);
+  Result<Catalog> fetch_catalog_if_ours(S3Folder& s3, ByteView in_folder);
+  Result<> put_catalog(S3Folder& s3, ByteView sealed);
+  Result<> remove_objects(const std::vector<std::string>& names, const std::stop_token& stop);
 
   const Options options_;
   PageUpload pages_{options_.location, options_.key, options_.find_version};
+  ObjectList objects_;
+  bool checks_all_ = false;  // In the next round that succeeds.
   Bytes copied_catalog_;
   std::string line_of_former_;  // Names the catalog that this round found in S3.
   std::atomic<RealTime> current_at_;

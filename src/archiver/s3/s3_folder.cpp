@@ -19,10 +19,8 @@ namespace tercet::archive {
 namespace {
 
 constexpr long kS3StallSeconds = 30;
-// A restart loses nothing before the listing, and a round of uploads is repeated anyway. But
-// fetching an archive takes thousands of requests, and a site is down meanwhile.
+// A restart loses nothing before the listing, and a round of uploads is repeated anyway.
 constexpr Duration kS3Patience = 8s;
-constexpr Duration kS3PatienceToGet = 5min;
 constexpr Duration kFirstS3Pause = 100ms;
 constexpr Duration kLongestS3Pause = 3s;
 constexpr size_t kLargestS3Answer = size_t{1} << 30;
@@ -157,38 +155,41 @@ Result<Bytes> S3Folder::send_once(const std::string& method, const std::string& 
   return fail("{} {}: {} {:.100}", method, url, status_, error_code_);
 }
 
-Result<std::set<std::string>> S3Folder::list() {
-  std::set<std::string> names, tokens = {""};
-  std::string token;
-  for (bool has_more = true; has_more;) {
-    // libcurl signs the query as it is given, so that must be in the order of the names.
-    const std::string from =
-        token.empty() ? "" : "continuation-token=" + percent_encoded(token) + '&';
-    const Result<Bytes> answer = send(
-        "GET", fmt::format("?{}list-type=2&prefix={}", from, percent_encoded(location_.prefix)));
-    TERCET_TRY(answer);
+Result<> S3Folder::list_next_page(Listing& listing) {
+  // libcurl signs the query as it is given, so that must be in the order of the names.
+  const std::string from =
+      listing.token.empty() ? "" : "continuation-token=" + percent_encoded(listing.token) + '&';
+  const std::string prefix = location_.prefix + listing.prefix;
+  const Result<Bytes> answer =
+      send("GET", fmt::format("?{}list-type=2&prefix={}", from, percent_encoded(prefix)));
+  TERCET_TRY(answer);
 
-    pugi::xml_document document;
-    const bool is_xml = document.load_buffer(answer->data(), answer->size());
-    const pugi::xml_node page = document.child("ListBucketResult");
-    for (const pugi::xml_node object : page.children("Contents")) {
-      const std::string key = object.child_value("Key");
-      if (key.starts_with(location_.prefix)) names.insert(key.substr(location_.prefix.size()));
-    }
-    has_more = page.child("IsTruncated").text().as_bool();
-    token = page.child_value("NextContinuationToken");
-    if (!is_xml || !page || (has_more && !tokens.insert(token).second))
-      return fail("{} does not answer as an S3 bucket does", location_.bucket_url);
+  pugi::xml_document document;
+  const bool is_xml = document.load_buffer(answer->data(), answer->size());
+  const pugi::xml_node page = document.child("ListBucketResult");
+  for (const pugi::xml_node object : page.children("Contents")) {
+    const std::string key = object.child_value("Key");
+    if (key.starts_with(prefix)) listing.names.insert(key.substr(location_.prefix.size()));
   }
-  return names;
+  listing.has_more = page.child("IsTruncated").text().as_bool();
+  listing.token = page.child_value("NextContinuationToken");
+  if (!is_xml || !page || (listing.has_more && !listing.former_tokens.insert(listing.token).second))
+    return fail("{} does not answer as an S3 bucket does", location_.bucket_url);
+  return {};
+}
+
+Result<std::set<std::string>> S3Folder::list(const std::string& prefix) {
+  Listing listing{prefix};
+  while (listing.has_more) TERCET_TRY(list_next_page(listing));
+  return std::move(listing.names);
 }
 
 Result<Bytes> S3Folder::get(const std::string& name) {
   return send("GET", '/' + location_.prefix + name);
 }
 
-Result<Bytes> S3Folder::get_or_empty(const std::string& name) {
-  for (const RealTime until = real_now() + kS3PatienceToGet;;) {
+Result<Bytes> S3Folder::get_or_empty(const std::string& name, Duration patience) {
+  for (const RealTime until = real_now() + patience;;) {
     Result<Bytes> content = get(name);
     if (content) return content;
     if (status_ == 404) return Bytes();

@@ -29,6 +29,9 @@ struct S3Location {
   std::string session_token;  // Optional.
 };
 
+// Fetching an archive takes thousands of requests, and a site is down meanwhile.
+constexpr Duration kS3PatienceToGet = 5min;
+
 void sleep_unless_stopped(Duration length, const std::stop_token& stop);
 
 // Calls block, until `stop` is requested, and repeat a request that the store has failed. One
@@ -37,11 +40,20 @@ class S3Folder {
  public:
   explicit S3Folder(S3Location location, std::stop_token stop = {});
 
-  Result<std::set<std::string>> list();
+  // Of the objects that begin with `prefix`.
+  struct Listing {
+    std::string prefix;
+    std::set<std::string> names;
+    bool has_more = true;
+    std::string token;
+    std::set<std::string> former_tokens = {""};
+  };
+  Result<> list_next_page(Listing& listing);
+  Result<std::set<std::string>> list(const std::string& prefix = "");
   Result<Bytes> get(const std::string& name);
-  // It outwaits an outage. An object that the store fails to give while it gives the catalog comes
-  // out empty, and so is refused later as any damaged one is.
-  Result<Bytes> get_or_empty(const std::string& name);
+  // It outwaits an outage for so long. An object that the store fails to give while it gives the
+  // catalog comes out empty, and so is refused later as any damaged one is.
+  Result<Bytes> get_or_empty(const std::string& name, Duration patience = kS3PatienceToGet);
   Result<> put(const std::string& name, ByteView content);
   Result<> remove(const std::string& name);
 

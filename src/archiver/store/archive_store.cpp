@@ -18,9 +18,14 @@ constexpr size_t kFilesSyncedAtOnce = 2;
 
 using OpenFiles = std::map<std::string, std::shared_ptr<EntryFile>>;
 
+Result<> finish_files(const OpenFiles& files) {
+  for (const auto& [name, file] : files) TERCET_TRY(file->finish());
+  return {};
+}
+
 Result<> write_closing(Disk& disk, const Secret& key, const OpenFiles& files, uint64_t last_block,
                        const Catalog::Printed& catalog) {
-  for (const auto& [name, file] : files) TERCET_TRY(file->finish());
+  TERCET_TRY(finish_files(files));
   return CatalogFile::write(disk, key, last_block, catalog);
 }
 
@@ -79,6 +84,18 @@ Result<> ArchiveStore::read_catalog() {
   TERCET_TRY(file);
   last_block_ = file->last_block;
   catalog_ = std::move(file->catalog);
+  const auto read = [this](const std::string& name) {
+    const Result<Bytes> printed = read_annex(disk_, key_, name);
+    return printed || !mend_by_parity(disk_, key_, name) ? printed : read_annex(disk_, key_, name);
+  };
+  unread_annexes_ = read_bundles(catalog_, read);
+  if (const Result<> has_register = read_register_parts(catalog_, read); !has_register) {
+    unread_annexes_.push_back(has_register.error());
+    lacks_register_part_ = true;
+  }
+  for (const auto& [name, size] : catalog_.loose_files()) {
+    if (is_annex(name)) recorded_files_.insert(name);  // Until the disk has another catalog.
+  }
   return {};
 }
 
@@ -118,36 +135,40 @@ Result<> ArchiveStore::read_disk() {
         lacks_entries = !filed_records.fill(*filed);
         filed_bytes_ += filed->appended.saved.packed.bytes.size();
       }
-      if (is_sound && !lacks_entries) catalog_.apply(std::move(change));
+      const bool is_of_lost_guest = !unread_annexes_.empty() && !catalog_.can_apply(change);
+      if (is_sound && !lacks_entries && !is_of_lost_guest) catalog_.apply(std::move(change));
     }
   };
   const auto accept = [&](const storage::WriteAheadLog::Remains& remains) -> Result<> {
     if (!is_sound) return fail("the journal is damaged, or does not belong with the catalog");
     for (const std::string& file : filed_records.files_read()) recorded_files_.insert(file);
     TERCET_TRY(make_room(*names));
+    // Only now, since the journal's changes alone would pass for a whole register.
+    if (lacks_register_part_) catalog_.forget_register();
     const Bytes stray = open_block(key_, remains.block.value_or("")).value_or("");
-    const bool is_damaged = lacks_entries || remains.has_later_segment ||
+    const bool is_damaged = lacks_entries || lacks_register_part_ || remains.has_later_segment ||
                             Decoder(ByteView(stray)).take<uint64_t>() > last_block_;
     return is_damaged || last_block_ < *confirmed ? stop_vouching() : Result<>();
   };
   auto journal = storage::WriteAheadLog::open(disk_, {}, replay, accept);
   TERCET_TRY(journal);
   journal_ = std::move(*journal);
-
-  for (const auto& [file, size] : catalog_.files()) {
-    closed_bytes_ += size;
-    recorded_files_.insert(file);
-  }
+  note_unbundled_files();
+  note_catalogs_files();
   return {};
 }
 
 // It writes nothing, so that it works on a full disk. The catalog there may go on naming files that
 // had expired, until the next one is written.
 Result<> ArchiveStore::make_room(const std::vector<std::string>& names) {
-  const size_t files_before = catalog_.files().size();
+  const auto count_files = [this] {
+    return catalog_.loose_files().size() + catalog_.bundles().count_files();
+  };
+  const size_t files_before = count_files();
   catalog_.prune_at_start(loop_.wall_time(), options_.keep_stopped);
-  const std::map<std::string, uint64_t> named = catalog_.files();
-  if (named.size() < files_before) when_closed([] {});
+  const FileSizes named = catalog_.loose_files();
+  if (count_files() < files_before) when_closed([] {});
+  catalog_.take_unbundled_files();
   for (const std::string& name : names) {
     if (!is_closed_file(name) || named.contains(name) || keeps(name)) continue;
     std::ignore = disk_.remove(parity_file_of(name));  // It may have none.
@@ -185,6 +206,23 @@ std::shared_ptr<EntryFile> ArchiveStore::open_file(const std::string& name) {
   return file;
 }
 
+void ArchiveStore::apply(CatalogChange change) {
+  catalog_.apply(std::move(change));
+  note_unbundled_files();
+}
+
+void ArchiveStore::note_unbundled_files() {
+  for (std::string& file : catalog_.take_unbundled_files()) recorded_files_.insert(std::move(file));
+}
+
+void ArchiveStore::note_catalogs_files() {
+  closed_bytes_ = catalog_.bundles().bytes_of_files();
+  for (const auto& [file, size] : catalog_.loose_files()) {
+    recorded_files_.insert(file);
+    closed_bytes_ += size;
+  }
+}
+
 // Filing.
 
 // The last release cannot follow the journal's references.
@@ -196,7 +234,7 @@ bool ArchiveStore::is_worth_filing(const AppendEntries& appended) const {
 void ArchiveStore::file_batch(AppendEntries appended) {
   const GuestId id = appended.succession;
   filed_bytes_ += appended.saved.packed.bytes.size();
-  catalog_.apply(appended);
+  apply(appended);
   GuestFiling& filing = filings_[id];
   filing.batches.push_back({{std::move(appended)}});
   if (filing.batches.size() == 1)
@@ -287,7 +325,7 @@ void ArchiveStore::record(CatalogChange change) {
     recorded_files_.insert(file);
     names_new_files_ = true;
   }
-  catalog_.apply(std::move(change));
+  apply(std::move(change));
 }
 
 void ArchiveStore::take_standings(std::span<const Standing> of_peers) {
@@ -320,6 +358,12 @@ void ArchiveStore::when_closed(Task task) {
   request_commit();
 }
 
+void ArchiveStore::when_closed(GuestId succession, Task task) {
+  logs_to_close_.insert(succession);
+  awaiting_logs_.push_back(std::move(task));
+  request_commit();
+}
+
 void ArchiveStore::after_this_closing(Task task) {
   TERCET_CHECK(is_closing_);
   awaiting_this_closing_.push_back(std::move(task));
@@ -334,6 +378,7 @@ void ArchiveStore::commit() {
   const bool closes = !is_closing_ && (is_closing_due_ || weight_of_journal() + unwritten_.size() >=
                                                               options_.journal_size);
   if (closes) hurry_all();  // The catalog has those batches, so no later block may.
+  if (!closes && !is_closing_ && !logs_to_close_.empty()) close_some_logs();
   journal_bytes_ += unwritten_.size();
   if (closes) close_files();
   unwritten_.swap(*committed_);
@@ -359,7 +404,7 @@ void ArchiveStore::commit() {
         is_committing_ = false;
         for (const Task& task : waiting) task();
         if (!unwritten_.empty() || !before_commit_.empty() || !awaiting_sync_.empty() ||
-            (is_closing_due_ && !is_closing_))
+            (awaits_closing() && !is_closing_))
           request_commit();
       }));
 }
@@ -372,35 +417,66 @@ void ArchiveStore::discard(const std::vector<std::string>& files) {
   }
 }
 
+std::shared_ptr<const void> ArchiveStore::pin_files(std::vector<std::string> files) {
+  std::erase_if(pins_, [](const auto& pin) { return pin.expired(); });
+  auto pin = std::make_shared<const std::vector<std::string>>(std::move(files));
+  pins_.push_back(pin);
+  return pin;
+}
+
+std::set<std::string> ArchiveStore::pinned_files() const {
+  std::set<std::string> pinned;
+  for (const auto& pin : pins_) {
+    if (const auto files = pin.lock()) pinned.insert(files->begin(), files->end());
+  }
+  return pinned;
+}
+
+void ArchiveStore::on_damaged(const std::string& file) {
+  if (!is_annex(file) || !catalog_.undo_file(file)) return;
+  note_unbundled_files();
+  when_closed([] {});
+}
+
 void ArchiveStore::close_files() {
   TERCET_PROBE("archiver: wrote a catalog");
   is_closing_ = true;
   is_closing_due_ = false;
+  logs_to_close_.clear();
   awaiting_this_closing_ = std::exchange(awaiting_closing_, {});
+  std::ranges::move(std::exchange(awaiting_logs_, {}), std::back_inserter(awaiting_this_closing_));
   journal_bytes_ = filed_bytes_ = 0;
   named_in_journal_.clear();
   std::vector<Catalog::Filing> closing = catalog_.close_logs(names_of_logs());
   catalog_.grow_older(loop_.now() - std::exchange(aged_at_, loop_.now()),
                       std::exchange(refused_, {}));
-  const bool may_delete = pin_.use_count() == 1;
-  if (may_delete) catalog_.prune(loop_.wall_time(), options_.keep_stopped);
+  catalog_.prune(loop_.wall_time(), options_.keep_stopped);
+  note_unbundled_files();
+  std::map<std::string, Bytes> annexes = catalog_.repack_register(
+      options_.register_part_size, [this] { return draw_name("register"); });
 
-  const std::map<std::string, uint64_t> named = catalog_.files();
+  const FileSizes named = catalog_.loose_files();
   for (auto& [name, entries] : closing) {
     if (named.contains(name)) open_file(name)->add(std::move(entries));
   }
-  std::erase_if(recorded_files_, [&](const std::string& file) { return named.contains(file); });
-  if (may_delete) unneeded_.swap(recorded_files_);
-  closed_bytes_ = 0;
-  for (const auto& [file, size] : named) {
-    recorded_files_.insert(file);
-    closed_bytes_ += size;
+  const std::set<std::string> pinned = pinned_files();
+  for (const std::string& file : std::exchange(recorded_files_, {})) {
+    if (named.contains(file) || catalog_.bundles().with_file(file)) continue;
+    (pinned.contains(file) ? recorded_files_ : unneeded_).insert(file);
   }
+  annexes.merge(catalog_.bundle_stopped(options_.bundle_size, options_.keep_stopped, [this] {
+    TERCET_PROBE("archiver: bundled stopped guests");
+    return draw_name("bundle");
+  }));
+  note_catalogs_files();
 
   offload(
       loop_, Lane::kBulk,
       [&disk = disk_, key = key_, files = std::exchange(open_files_, {}), unneeded = unneeded_,
-       last_block = last_block_, catalog = catalog_.print()]() mutable -> Result<> {
+       annexes = std::move(annexes), last_block = last_block_,
+       catalog = catalog_.print()]() mutable -> Result<> {
+        for (const auto& [name, content] : annexes)
+          TERCET_TRY(write_annex(disk, key, name, content));
         TERCET_TRY(write_closing(disk, key, std::exchange(files, {}), last_block, catalog));
         for (const std::string& name : unneeded) {
           std::ignore = disk.remove(parity_file_of(name));
@@ -411,16 +487,36 @@ void ArchiveStore::close_files() {
       lifetime_.guard([this, covered = last_segment_](const Result<>& written) {
         if (!written) return give_up(written.error());
         first_needed_segment_ = covered;
+        unneeded_.clear();
+        closing_timer_->set(loop_.now() + options_.journal_age);
         on_closed();
       }));
 }
 
+// After a crash the journal has those entries open again, and these files are deleted.
+void ArchiveStore::close_some_logs() {
+  TERCET_PROBE("archiver: closed some guests' logs");
+  is_closing_ = true;
+  awaiting_this_closing_ = std::exchange(awaiting_logs_, {});
+  OpenFiles files;
+  for (const GuestId id : std::exchange(logs_to_close_, {})) {
+    hurry(id);
+    for (auto& [name, entries] : catalog_.close_logs_of(id, names_of_logs())) {
+      open_file(name)->add(std::move(entries));
+      files.insert(open_files_.extract(name));
+    }
+  }
+  offload(
+      loop_, Lane::kBulk,
+      [files = std::move(files)]() mutable { return finish_files(std::exchange(files, {})); },
+      lifetime_.guard(
+          [this](const Result<>& written) { written ? on_closed() : give_up(written.error()); }));
+}
+
 void ArchiveStore::on_closed() {
   is_closing_ = false;
-  unneeded_.clear();
-  closing_timer_->set(loop_.now() + options_.journal_age);
   for (const Task& task : std::exchange(awaiting_this_closing_, {})) task();
-  if (is_closing_due_) request_commit();
+  if (awaits_closing()) request_commit();
 }
 
 void ArchiveStore::give_up(const Error& error) {

@@ -3,6 +3,7 @@
 //   catalog                     a Catalog, as of one block of the journal
 //   entries-*, snapshot-*,      the closed files that it names. None ever changes
 //   blob-*
+//   bundle-*, register-*        its annexes, with most stopped guests and most of the register
 //   entries-*.new               a busy guest's latest entries, which the journal refers to
 //   log-*                       the journal: every CatalogChange since
 //   journal-end                 a JournalMark
@@ -41,6 +42,10 @@ class ArchiveStore {
     // kLargeBatch.
     size_t least_filed = 120 << 10;
     Duration keep_stopped = 24h;
+    // Up to twice this many stopped guests are in each catalog, and a change to another rewrites so
+    // many. See journal/an-archive-that-ages.md.
+    size_t bundle_size = 256;
+    size_t register_part_size = 256 << 10;
     std::function<void(const Error&)> on_failure;  // Nothing more is confirmed after it.
   };
 
@@ -63,8 +68,11 @@ class ArchiveStore {
   // one is given. It hurries nothing.
   void when_journaled(std::optional<GuestId> filing, Task task);
   bool is_filing(GuestId succession) const { return filings_.contains(succession); }
-  // Later, once all that has been recorded is in closed files.
+  // Later, once all that has been recorded is in closed files. That costs every busy guest a file.
   void when_closed(Task task);
+  // Later, once the entries of that succession are. It writes no catalog, so the journal keeps
+  // them.
+  void when_closed(GuestId succession, Task task);
   // Once the files that are being closed have been written. It calls for no further closing, which
   // would cost every guest a file. Requires: is_closing().
   void after_this_closing(Task task);
@@ -75,17 +83,23 @@ class ArchiveStore {
     return stopped_for + 2 * options_.journal_age >= options_.keep_stopped;
   }
   // Whether that closed file has been recorded, and is not yet to be deleted.
-  bool keeps(const std::string& file) const { return recorded_files_.contains(file); }
+  bool keeps(const std::string& file) const {
+    return recorded_files_.contains(file) || catalog_.bundles().with_file(file).has_value();
+  }
   // The catalog that is being written has dropped it. The one on the disk may still name it.
   bool is_deleting(const std::string& file) const { return unneeded_.contains(file); }
   // Deletes those that it does not keep. That takes no time: their blocks are freed later.
   void discard(const std::vector<std::string>& files);
-  // No file is deleted while a copy of this lives.
-  std::shared_ptr<const void> pin_files() const { return pin_; }
-  bool are_files_pinned() const { return pin_.use_count() > 1; }
+  // None of them is deleted while a copy of the result lives, though the catalog may drop it.
+  std::shared_ptr<const void> pin_files(std::vector<std::string> files);
+  std::set<std::string> pinned_files() const;
+  // If it is an annex, what that had is written again from memory.
+  void on_damaged(const std::string& file);
 
   // The journal had lost confirmed blocks when it was opened, so all runs have become copies.
   bool was_damaged() const { return was_damaged_; }
+  // Why annexes could not be read when it was opened. It does without what they had.
+  const std::vector<Error>& unread_annexes() const { return unread_annexes_; }
   // A write has failed.
   void give_up(const Error& error);
   uint64_t bytes() const { return closed_bytes_ + journal_bytes_ + filed_bytes_; }
@@ -124,6 +138,10 @@ class ArchiveStore {
   Result<> make_room(const std::vector<std::string>& names);
   Result<> stop_vouching();
 
+  void apply(CatalogChange change);
+  void note_unbundled_files();
+  void note_catalogs_files();
+
   bool is_worth_filing(const AppendEntries& appended) const;
   void file_batch(AppendEntries appended);
   void sync_filing(GuestId succession);
@@ -137,7 +155,9 @@ class ArchiveStore {
   void write(const CatalogChange& change);
   void request_commit();
   void commit();
+  bool awaits_closing() const { return is_closing_due_ || !logs_to_close_.empty(); }
   void close_files();
+  void close_some_logs();
   void on_closed();
 
   Loop& loop_;
@@ -148,6 +168,8 @@ class ArchiveStore {
   std::shared_ptr<storage::WriteAheadLog> journal_;
   std::shared_ptr<JournalMark> mark_;
   bool was_damaged_ = false;
+  std::vector<Error> unread_annexes_;
+  bool lacks_register_part_ = false;
   uint64_t last_block_ = 0;
   storage::Segment last_segment_ = 0;
   storage::Segment first_needed_segment_ = 0;
@@ -166,7 +188,8 @@ class ArchiveStore {
   std::set<std::string> named_in_journal_;  // Those of them whose names it has had synced.
   size_t filed_bytes_ = 0;                  // Since the last catalog.
 
-  std::set<std::string> recorded_files_;  // Since the last catalog, which may not name them all.
+  // The loose files of the last catalog, and any that have been recorded or pinned since.
+  std::set<std::string> recorded_files_;
   std::set<std::string> unneeded_;
   size_t journal_bytes_ = 0;
   uint64_t closed_bytes_ = 0;
@@ -174,11 +197,13 @@ class ArchiveStore {
   std::set<GuestId> refused_;  // Since then.
   bool is_closing_due_ = false;
   bool is_closing_ = false;
-  std::vector<Task> awaiting_closing_;  // The next.
+  std::set<GuestId> logs_to_close_;
+  std::vector<Task> awaiting_logs_;     // The next closing, even of only those.
+  std::vector<Task> awaiting_closing_;  // The next of all.
   std::vector<Task> awaiting_this_closing_;
   const std::unique_ptr<Timer> closing_timer_;
 
-  const std::shared_ptr<const void> pin_ = std::make_shared<char>();
+  std::vector<std::weak_ptr<const std::vector<std::string>>> pins_;
   Lifetime lifetime_;
 };
 

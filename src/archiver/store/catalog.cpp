@@ -58,15 +58,16 @@ Catalog::Filing take_unfiled(LogRun& run, const Catalog::DrawName& draw_name) {
   return {run.open.file, std::exchange(run.unfiled, {})};
 }
 
-std::set<std::string> modules_used_by(const std::vector<LogRun>& runs) {
-  std::set<std::string> used;
-  for (const LogRun& run : runs) {
-    for (const std::string& module : modules_of(run.spec)) used.insert(module);
-    for (const ReplayBase& base : run.bases) used.insert(base.modules.begin(), base.modules.end());
-    for (const LoggedUpgrade& upgrade : run.upgrades) used.insert(upgrade.module);
+void close_open_logs(Succession& succession, const Catalog::DrawName& draw_name,
+                     std::vector<Catalog::Filing>& closing) {
+  for (LogRun& run : succession.runs) {
+    if (!run.has_open_entries()) continue;
+    closing.push_back(take_unfiled(run, draw_name));
+    run.logs.push_back(std::exchange(run.open, {}));
   }
-  return used;
 }
+
+bool has_runs(const Succession* succession) { return succession && !succession->runs.empty(); }
 
 // An old copy of etcd lacks guests that nobody has stopped. But the stop of a guest of format 4,
 // which has no roster, may not have been recorded.
@@ -76,77 +77,6 @@ bool may_have_been_stopped(const Succession& succession) {
 }
 
 }  // namespace
-
-uint64_t LogRun::log_size_from(Index index) const {
-  uint64_t size = 0;
-  const auto add = [&](Index from, Index to, uint64_t whole) {
-    if (to >= index) size += whole * (to + 1 - std::max(from, index)) / (to + 1 - from);
-  };
-  for (const ClosedLog& log : logs) add(log.first, log.last, log.weight);
-  if (has_open_entries()) add(open.first, open.last, open.weight);
-  return size;
-}
-
-LogRun LogRun::closed_part() const {
-  LogRun part = *this;
-  if (!has_open_entries()) return part;
-  part.open = {};
-  part.unfiled.clear();
-  part.has_ended = false;
-  part.last = closed_end.last;
-  part.last_epoch = closed_end.last_epoch;
-  part.last_mac = closed_end.last_mac;
-  part.last_anchor = closed_end.last_anchor;
-  part.calendar_origin = closed_end.calendar_origin;
-  std::erase_if(part.bases, [&](const auto& base) { return base.checkpoint.index > part.last; });
-  std::erase_if(part.upgrades, [&](const auto& upgrade) { return upgrade.index > part.last; });
-  return part;
-}
-
-void LogRun::drop_before(Index index) {
-  Index from = 0;
-  for (const ReplayBase& base : bases) {
-    if (base.checkpoint.index <= index) from = std::max(from, base.checkpoint.index);
-  }
-  std::erase_if(bases, [&](const ReplayBase& base) { return base.checkpoint.index < from; });
-  std::erase_if(logs, [&](const ClosedLog& log) { return log.last < from; });
-  std::erase_if(upgrades, [&](const LoggedUpgrade& upgrade) { return upgrade.index < from; });
-  first = std::max(first, from);
-}
-
-std::vector<std::string> files_of_runs(std::span<const LogRun> runs) {
-  std::vector<std::string> files;
-  for (const LogRun& run : runs) {
-    for (const ReplayBase& base : run.bases) files.push_back(base.file);
-    for (const ClosedLog& log : run.logs) files.push_back(log.file);
-  }
-  std::erase(files, "");
-  return files;
-}
-
-// By the gateway's calendar as well as this one.
-WallTime Succession::oldest_moment_kept(WallTime now) const {
-  const Duration since_end = notes.stopped_for + refused_for;
-  return std::min(now, runs.back().ends_at() + since_end) -
-         runs.back().spec.archive.value.retention;
-}
-
-uint64_t Succession::bytes_of_files() const {
-  uint64_t files = 0;
-  for (const LogRun& run : runs) {
-    for (const ClosedLog& log : run.logs) files += log.size;
-    for (const ReplayBase& base : run.bases) files += base.size;
-  }
-  return files;
-}
-
-uint64_t Succession::bytes() const {
-  uint64_t pages = 0;
-  for (const LogRun& run : runs) {
-    for (const ReplayBase& base : run.bases) pages = std::max(pages, base.cold.file_size);
-  }
-  return bytes_of_files() + pages;
-}
 
 std::optional<Catalog> Catalog::parse(const Printed& printed) {
   Catalog catalog;
@@ -167,6 +97,12 @@ std::optional<Catalog> Catalog::parse(const Printed& printed) {
   Decoder quorum{ByteView(printed.quorum)};
   catalog.peers_ = quorum.take<SetPeers>();
   for (const Standing& each : quorum.take<std::vector<Standing>>()) catalog.apply(each);
+  if (!quorum.at_end()) {
+    for (BundleLabel& label : quorum.take<std::vector<BundleLabel>>())
+      catalog.bundles_.add(std::move(label));
+    for (RegisterParts::Label& label : quorum.take<std::vector<RegisterParts::Label>>())
+      catalog.register_parts_.add(std::move(label));
+  }
   if (!quorum.ok() || !quorum.at_end()) return std::nullopt;
   return catalog;
 }
@@ -174,19 +110,80 @@ std::optional<Catalog> Catalog::parse(const Printed& printed) {
 Catalog::Printed Catalog::print() const {
   Printed printed{.rest = encode(values_of(successions_), values_of(blobs_), values_of(sites_))};
   // The last release can read it until a leader of format 6 has claimed the register.
-  if (register_.promised > 0) encode_to(printed.rest, register_);
+  if (register_.promised > 0) encode_to(printed.rest, register_without_parts());
   for (const auto& [id, each] : successions_) encode_to(printed.notes, id, each.notes);
   if (!peers_) return printed;
   std::vector<Standing> standings;
   for (const auto& [id, each] : successions_) standings.push_back(standing_of(id));
   printed.quorum = encode(*peers_, standings);
+  const std::vector<RegisterParts::Label> parts = register_parts_.labels();
+  if (!bundles_.all().empty() || !parts.empty())
+    encode_to(printed.quorum, bundles_.labels(), parts);
   return printed;
+}
+
+// The register's parts.
+
+KeptRegister Catalog::register_without_parts() const {
+  const auto& [mark, keepers, origins, entries, may_be_behind] = register_.copy;
+  KeptRegister rest{register_.promised, {mark, keepers, origins, {}, may_be_behind}};
+  for (const RegisterEntry& entry : entries) {
+    if (!register_parts_.has(entry.key)) rest.copy.entries.push_back(entry);
+  }
+  return rest;
+}
+
+bool Catalog::give_register_part(const std::string& file, ByteView printed) {
+  std::optional<std::vector<RegisterEntry>> given = register_parts_.fill(file, printed);
+  if (!given) return false;
+  std::vector<RegisterEntry>& entries = register_.copy.entries;
+  const auto first = entries.insert(entries.end(), std::move_iterator(given->begin()),
+                                    std::move_iterator(given->end()));
+  std::ranges::inplace_merge(entries, first, {}, &RegisterEntry::key);
+  return true;
+}
+
+void Catalog::forget_register() {
+  register_.copy = {};
+  register_parts_ = {};
+}
+
+std::map<std::string, Bytes> Catalog::repack_register(size_t size, const DrawName& draw_name) {
+  return register_parts_.repack(peers_ ? register_.copy.entries : std::span<const RegisterEntry>(),
+                                size, draw_name);
 }
 
 // Changes.
 
 Succession& Catalog::succession(GuestId id) {
+  if (const auto bundle = bundles_.with_succession(id)) unbundle(*bundle);
   return successions_.try_emplace(id, Succession{id}).first->second;
+}
+
+Succession& Catalog::known_succession(GuestId id) {
+  TERCET_CHECK(find(id) != nullptr);
+  return succession(id);
+}
+
+void Catalog::put_blob(const StoredBlob& blob) {
+  if (const auto bundle = bundles_.with_module(blob.hash)) unbundle(*bundle);
+  blobs_[blob.hash] = blob;
+}
+
+bool Catalog::can_apply(const CatalogChange& change) const {
+  const auto continues = [this](const AppendEntries& appended) {
+    return has_runs(find(appended.succession)) &&
+           find(appended.succession)->runs.back().last + 1 == appended.saved.first;
+  };
+  return std::visit(
+      Overloaded{
+          continues,
+          [&](const FiledEntries& filed) { return continues(filed.appended); },
+          [&](const ReviseSpec& revised) { return has_runs(find(succession_of(revised.spec))); },
+          [&](const EndRun& ended) { return has_runs(find(ended.succession)); },
+          [](const auto&) { return true; },
+      },
+      change);
 }
 
 void Catalog::apply(CatalogChange change) {
@@ -194,13 +191,13 @@ void Catalog::apply(CatalogChange change) {
       Overloaded{
           [&](BeginRun& begun) { begin_run(std::move(begun)); },
           [&](AppendEntries& appended) {
-            Succession& fed = successions_.at(appended.succession);
+            Succession& fed = known_succession(appended.succession);
             // A gateway that still sends entries has the guest, whatever etcd says.
             fed.notes.stopped_for = fed.refused_for = {};
             append_entries(fed.runs.back(), std::move(appended.saved));
           },
           [&](ReviseSpec& revised) {
-            LogRun& run = successions_.at(succession_of(revised.spec)).runs.back();
+            LogRun& run = known_succession(succession_of(revised.spec)).runs.back();
             run.spec = std::move(revised.spec);
           },
           [&](AddBase& added) { add_base(std::move(added)); },
@@ -223,13 +220,18 @@ void Catalog::apply(CatalogChange change) {
             uint64_t& generation = succession(seal.succession).generation;
             generation = std::max(generation, seal.generation);
           },
-          [&](const StoredBlob& blob) { blobs_[blob.hash] = blob; },
+          [&](const StoredBlob& blob) { put_blob(blob); },
           [&](SiteRecords& site) { put_site(std::move(site)); },
           [&](const ClaimRegister& claim) { register_.promised = claim.term; },
-          [&](StoreRegister& sent) { store_register(std::move(sent)); },
+          [&](StoreRegister& sent) {
+            if (!sent.after) register_parts_ = {};
+            for (const RegisterEntry& entry : sent.copy.entries)
+              register_parts_.on_changed(entry.key);
+            store_register(std::move(sent));
+          },
           [&](SetRoster& set) { succession(set.succession).notes.roster = std::move(set.roster); },
           [&](const EndRun& ended) {
-            successions_.at(ended.succession).runs.back().has_ended = true;
+            known_succession(ended.succession).runs.back().has_ended = true;
           },
       },
       change);
@@ -237,17 +239,16 @@ void Catalog::apply(CatalogChange change) {
 
 // A copy has the cold pages of snapshots, but not those of exported states.
 void Catalog::mark_as_copy() {
-  for (auto& [id, each] : successions_) {
-    for (LogRun& run : each.runs) run.is_copy = true;
-    each.standing.vouches = false;
-  }
+  for (auto& [id, each] : successions_) each.mark_as_copy();
+  bundles_.mark_as_copies();
   register_.copy.may_be_behind = true;
   std::erase_if(blobs_, [](const auto& blob) { return !blob.second.cold.ref.hash.is_zero(); });
 }
 
 void Catalog::replace_runs(GuestId id, std::vector<LogRun> runs, const Catalog& source) {
   for (const std::string& module : modules_used_by(runs)) {
-    if (const StoredBlob* blob = source.find_blob(module)) blobs_.try_emplace(module, *blob);
+    if (const StoredBlob* blob = source.find_blob(module); blob && !find_blob(module))
+      put_blob(*blob);
   }
   succession(id).runs = std::move(runs);
 }
@@ -285,6 +286,7 @@ void Catalog::adopt_runs(AdoptRuns adopted) {
 }
 
 void Catalog::put_site(SiteRecords site) {
+  unbundle_all();
   std::set<GuestId> taken_over;
   for (const SiteRecords::Guest& guest : site.guests) taken_over.insert(guest.succession);
   for (auto& [id, former] : sites_) {
@@ -322,14 +324,114 @@ Catalog::Filing Catalog::file_entries(GuestId succession, const DrawName& draw_n
 
 std::vector<Catalog::Filing> Catalog::close_logs(const DrawName& draw_name) {
   std::vector<Filing> closing;
-  for (auto& [id, each] : successions_) {
-    for (LogRun& run : each.runs) {
-      if (!run.has_open_entries()) continue;
-      closing.push_back(take_unfiled(run, draw_name));
-      run.logs.push_back(std::exchange(run.open, {}));
-    }
-  }
+  for (auto& [id, each] : successions_) close_open_logs(each, draw_name, closing);
   return closing;
+}
+
+std::vector<Catalog::Filing> Catalog::close_logs_of(GuestId succession, const DrawName& draw_name) {
+  std::vector<Filing> closing;
+  if (const auto loose = successions_.find(succession); loose != successions_.end())
+    close_open_logs(loose->second, draw_name, closing);
+  return closing;
+}
+
+// Bundles.
+
+// What it knows already is later. That can be only if this bundle was unreadable for a while.
+void Catalog::give_bundle(Bundles::Number number, Bundle bundle) {
+  const size_t known =
+      std::erase_if(bundle.successions,
+                    [this](const auto& each) {
+                      return successions_.contains(each.first) ||
+                             bundles_.with_succession(each.first);
+                    }) +
+      std::erase_if(bundle.modules, [this](const auto& each) { return find_blob(each.first); });
+  bundles_.fill(number, std::move(bundle));
+  if (known > 0) unbundle(number);
+}
+
+void Catalog::unbundle(Bundles::Number number) {
+  unbundled_files_.push_back(bundles_.all().at(number).label.file);
+  Bundle bundle = bundles_.take(number);
+  for (const auto& [file, size] : bundle.files()) unbundled_files_.push_back(file);
+  successions_.merge(bundle.successions);
+  blobs_.merge(bundle.modules);
+  TERCET_CHECK(bundle.successions.empty() && bundle.modules.empty());
+}
+
+bool Catalog::drop_bundle(const std::string& file) {
+  const std::optional<Bundles::Number> number = bundles_.stored_in(file);
+  if (number) unbundle(*number);
+  return number.has_value();
+}
+
+bool Catalog::undo_file(const std::string& file) {
+  const std::optional<Bundles::Number> number = bundles_.stored_in(file);
+  return number ? bundles_.all().at(*number).is_given && drop_bundle(file)
+                : register_parts_.undo(file);
+}
+
+void Catalog::unbundle_all() {
+  std::vector<Bundles::Number> given;
+  for (const auto& [number, each] : bundles_.all()) {
+    if (each.is_given) given.push_back(number);
+  }
+  for (const Bundles::Number number : given) unbundle(number);
+}
+
+void Catalog::unbundle_due(Duration keep_stopped) {
+  for (const Bundles::Number number : bundles_.list_due(keep_stopped)) unbundle(number);
+}
+
+// Those that stay as they are for longest go together, and the rest stay loose. So the guests of a
+// bundle come due at about the same time, and one that was undone early does not spoil the next.
+std::map<std::string, Bytes> Catalog::bundle_stopped(size_t size, Duration keep_stopped,
+                                                     const DrawName& draw_name) {
+  if (!peers_ || !register_.copy.exists() || !sites_.empty()) return {};
+  std::vector<std::pair<Duration, GuestId>> stopped;
+  for (const auto& [id, each] : successions_) {
+    // It has been stopped since the last pruning, so all that follows a stop has come.
+    if (!each.unlisted_since || each.notes.stopped_for == Duration{}) continue;
+    if (const Duration time = time_to_bundle_for(each, keep_stopped); time > Duration{})
+      stopped.emplace_back(time, id);
+  }
+  if (stopped.size() < size) return {};
+  std::ranges::sort(stopped, std::greater());
+
+  std::map<std::string, size_t> module_users;
+  for (const auto& [id, each] : successions_) {
+    for (const std::string& module : modules_used_by(each.runs)) ++module_users[module];
+  }
+  std::map<std::string, Bytes> files;
+  std::vector<GuestId> ids;
+  for (const auto& [time, id] : stopped) {
+    ids.push_back(id);
+    if (ids.size() < size) continue;
+    Bundle bundle = take_out(std::exchange(ids, {}), module_users);
+    const auto& [name, content] = *files.emplace(draw_name(), bundle.print()).first;
+    bundles_.fill(bundles_.add({name, content.size()}), std::move(bundle));
+  }
+  return files;
+}
+
+// A module goes along if no other guest has it, and so leaves when its last guest does.
+Bundle Catalog::take_out(std::span<const GuestId> ids,
+                         const std::map<std::string, size_t>& module_users) {
+  Bundle bundle;
+  std::map<std::string, size_t> users;
+  for (const GuestId id : ids) {
+    successions_.at(id).standing = standing_of(id);
+    const Succession& each = bundle.successions.insert(successions_.extract(id)).position->second;
+    for (const std::string& module : modules_used_by(each.runs)) ++users[module];
+  }
+  for (const auto& [module, count] : users) {
+    const StoredBlob* blob = find_blob(module);
+    if (!blob) continue;
+    bundle.module_sizes[module] = blob->size;
+    if (count == module_users.at(module) && !bundles_.uses_module(module))
+      bundle.modules.insert(blobs_.extract(module));
+  }
+  return bundle;
 }
 
 // Retention.
@@ -359,9 +461,11 @@ void Catalog::grow_older(Duration passed, const std::set<GuestId>& refused) {
     if (refused.contains(id)) each.refused_for += passed;
   }
   for (auto& [hash, blob] : blobs_) blob.age += passed;
+  bundles_.grow_older(passed);
 }
 
 void Catalog::prune(WallTime now, Duration keep_stopped) {
+  unbundle_due(keep_stopped);
   const std::set<GuestId> listed = listed_successions();
   WallTime newest;
   for (const auto& [id, site] : sites_) newest = std::max(newest, site.written);
@@ -383,22 +487,24 @@ void Catalog::prune(WallTime now, Duration keep_stopped) {
   std::erase_if(successions_, [&](const auto& item) {
     const Succession& each = item.second;
     const bool was_only_stopped =
-        each.generation == 1 && each.notes.stopped == each.id && register_.copy.exists() &&
-        !std::ranges::binary_search(register_.copy.entries, cluster::keys::succession(each.id), {},
-                                    &RegisterEntry::key);
+        each.was_only_stopped() && register_.copy.exists() && !is_in_register(each.id);
     // A promise comes before the first entries, and a head before the copy.
     const bool awaits_runs =
-        each.notes.stopped_for < kUnusedBlobLife && each.standing.promise != Promise{};
-    return each.runs.empty() && ((each.generation == 0 && !awaits_runs) || was_only_stopped);
+        each.notes.stopped_for < (was_only_stopped ? keep_stopped : kUnusedBlobLife) &&
+        each.standing.promise != Promise{};
+    return each.runs.empty() && !awaits_runs && (each.generation == 0 || was_only_stopped);
   });
   prune_blobs();
 }
 
 void Catalog::prune_at_start(WallTime now, Duration keep_stopped) {
+  unbundle_due(keep_stopped);
   std::set<std::string> released = modules_in_use();
   prune(now, keep_stopped);
   for (const std::string& module : modules_in_use()) released.erase(module);
-  for (const std::string& module : released) blobs_.erase(module);
+  for (const std::string& module : released) {
+    if (!bundles_.uses_module(module)) blobs_.erase(module);
+  }
 }
 
 void Catalog::prune_runs(Succession& succession, WallTime now) const {
@@ -422,8 +528,13 @@ void Catalog::prune_runs(Succession& succession, WallTime now) const {
 }
 
 void Catalog::prune_blobs() {
-  std::erase_if(blobs_, [used = modules_in_use()](const auto& blob) {
-    return !used.contains(blob.first) && blob.second.age > kUnusedBlobLife;
+  // No guest is to depend on another's bundle.
+  for (const std::string& module : modules_in_use()) {
+    if (const auto bundle = bundles_.with_module(module)) unbundle(*bundle);
+  }
+  std::erase_if(blobs_, [this, needed = modules_in_use()](const auto& blob) {
+    return !needed.contains(blob.first) && !bundles_.uses_module(blob.first) &&
+           blob.second.age > kUnusedBlobLife;
   });
 }
 
@@ -470,6 +581,7 @@ std::set<std::string> Catalog::modules_in_use() const {
 std::map<std::string, uint64_t> Catalog::bytes_beside_running_guests() const {
   const std::set<GuestId> listed = listed_successions();
   std::map<std::string, uint64_t> bytes;
+  for (const auto& [tenant, use] : bundles_.tenants()) bytes[tenant] = use.files + use.modules;
   std::set<std::pair<std::string, std::string>> counted;
   for (const auto& [id, each] : successions_) {
     if (each.runs.empty()) continue;
@@ -477,7 +589,8 @@ std::map<std::string, uint64_t> Catalog::bytes_beside_running_guests() const {
     uint64_t& sum = bytes[tenant];
     for (const std::string& module : modules_used_by(each.runs)) {
       const StoredBlob* blob = find_blob(module);
-      if (blob && counted.emplace(tenant, module).second) sum += blob->size;
+      if (blob && !bundles_.counts_module(tenant, module) && counted.emplace(tenant, module).second)
+        sum += blob->size;
     }
     if (!listed.contains(id)) sum += each.bytes();
   }
@@ -486,7 +599,39 @@ std::map<std::string, uint64_t> Catalog::bytes_beside_running_guests() const {
 
 const Succession* Catalog::find(GuestId succession) const {
   const auto found = successions_.find(succession);
-  return found == successions_.end() ? nullptr : &found->second;
+  return found == successions_.end() ? bundles_.find(succession) : &found->second;
+}
+
+std::vector<GuestId> Catalog::all_successions() const {
+  std::vector<GuestId> all = bundles_.page_after(0, SIZE_MAX).successions;
+  for (const auto& [id, each] : successions_) all.push_back(id);
+  return all;
+}
+
+std::vector<GuestId> Catalog::find_named(const std::string& name) const {
+  std::vector<GuestId> found = bundles_.find_named(name);
+  for (const auto& [id, each] : successions_) {
+    if (!each.runs.empty() && each.runs.back().spec.name == name) found.push_back(id);
+  }
+  std::ranges::sort(found);
+  return found;
+}
+
+size_t Catalog::count_guests() const {
+  return bundles_.count_guests() + std::ranges::count_if(successions_, [](const auto& each) {
+           return !each.second.runs.empty();
+         });
+}
+
+SuccessionNotes Catalog::notes_of(const Succession& succession) const {
+  SuccessionNotes notes = succession.notes;
+  notes.stopped_for += bundles_.age_of(succession.id);
+  return notes;
+}
+
+bool Catalog::is_in_register(GuestId succession) const {
+  return std::ranges::binary_search(register_.copy.entries, cluster::keys::succession(succession),
+                                    {}, &RegisterEntry::key);
 }
 
 // A roster also counts any members that its set had too many.
@@ -517,32 +662,41 @@ Standing Catalog::standing_of(GuestId id) const {
 
 const StoredBlob* Catalog::find_blob(const std::string& hash) const {
   const auto found = blobs_.find(hash);
-  return found == blobs_.end() ? nullptr : &found->second;
+  return found == blobs_.end() ? bundles_.find_module(hash) : &found->second;
 }
 
-std::map<std::string, uint64_t> Catalog::files() const {
-  std::map<std::string, uint64_t> files;
-  for (const auto& [hash, blob] : blobs_) files[blob.file] = blob.size;
-  for (const auto& [id, each] : successions_) {
-    for (const LogRun& run : each.runs) {
-      for (const ReplayBase& base : run.bases) files[base.file] = base.size;
-      for (const ClosedLog& log : run.logs) files[log.file] = log.size;
-    }
+const StoredBlob* Catalog::find_blob_in(const std::string& file) const {
+  const std::optional<Bundles::FileUse> use = bundles_.with_file(file);
+  for (const auto& [hash, blob] : use ? bundles_.all().at(use->bundle).modules : blobs_) {
+    if (blob.file == file) return &blob;
   }
-  files.erase("");
+  return nullptr;
+}
+
+FileSizes Catalog::files() const {
+  FileSizes files = loose_files();
+  for (const auto& [number, each] : bundles_.all()) files.merge(bundles_.files_in(number));
+  return files;
+}
+
+FileSizes Catalog::loose_files() const {
+  FileSizes files;
+  for (const auto& [hash, blob] : blobs_) files[blob.file] = blob.size;
+  for (const auto& [id, each] : successions_) each.list_files(files);
+  for (const auto& [number, each] : bundles_.all()) files[each.label.file] = each.label.size;
+  for (const RegisterParts::Label& part : register_parts_.labels()) files[part.file] = part.size;
   return files;
 }
 
 std::set<std::string> Catalog::files_of(const Succession& succession) const {
-  Catalog alone;
-  alone.replace_runs(succession.id, succession.runs, *this);
   std::set<std::string> names;
-  for (const auto& [name, size] : alone.files()) names.insert(name);
+  for (std::string& file : files_of_runs(succession.runs)) names.insert(std::move(file));
+  for (const StoredBlob& module : modules_for(succession)) names.insert(module.file);
   return names;
 }
 
 std::optional<ReplayRange> Catalog::range_from(const LogRun& run, const ReplayBase& base) const {
-  const auto is_stored = [&](const std::string& module) { return blobs_.contains(module); };
+  const auto is_stored = [&](const std::string& module) { return find_blob(module) != nullptr; };
   if (!std::ranges::all_of(base.modules, is_stored)) return std::nullopt;
   ReplayPoint end = run.end();
   for (const LoggedUpgrade& upgrade : run.upgrades) {

@@ -1,122 +1,15 @@
 // All that an archiver holds, as plain data: which files make up which guest's history. It changes
 // only by apply(), which the journal repeats after a restart, and when a new catalog is written.
+//
+// A succession or a module is either *loose* or in one of the Bundles, which hold most stopped
+// guests. Any change makes it loose first. Whatever is done again and again may visit only those.
 
 #pragma once
 
-#include <map>
-#include <set>
-
-#include "host/storage/snapshot_layout.h"
-#include "protocol/archive/messages.h"
+#include "archiver/store/bundles.h"
+#include "archiver/store/register_parts.h"
 
 namespace tercet::archive {
-
-// A state that a replay can start from.
-struct ReplayBase {
-  Checkpoint checkpoint;
-  GuestSpec spec;
-  std::vector<std::string> modules;  // That the state may need.
-  std::string file;                  // Empty for a guest that has not started.
-  uint64_t size = 0;
-  WallTime taken;          // It is no later than this.
-  storage::ColdRoot cold;  // See ColdArchive.
-  // Unless empty, why S3 could not give its cold pages back. `cold` then has only their hash.
-  std::string why_pages_are_lost;
-
-  bool has_cold_pages() const { return !cold.ref.hash.is_zero() && why_pages_are_lost.empty(); }
-  TERCET_FIELDS(checkpoint, spec, modules, file, size, taken, cold, why_pages_are_lost)
-};
-
-struct ClosedLog {
-  Index first = 0;
-  Index last = 0;
-  std::string file;
-  uint64_t size = 0;
-  uint64_t weight = 0;  // Unpacked.
-  TERCET_FIELDS(first, last, file, size, weight)
-};
-
-// One unbroken run of one guest's log.
-struct LogRun {
-  uint64_t number = 0;  // Among its succession's runs on this archiver.
-  GuestSpec spec;       // The newest.
-  Index first = 0;
-  // It counts only once it reaches this. A disk that was lost may have confirmed as much.
-  Index whole_at = 0;
-
-  Index last = 0;
-  Epoch last_epoch;
-  Digest last_mac;
-  VirtualTime last_anchor;
-  WallTime calendar_origin;
-  bool is_copy = false;    // From a peer, S3 or a damaged journal. No feed continues it.
-  bool has_ended = false;  // The gateway of `last_epoch` let the guest go, and had saved no more.
-
-  std::vector<ReplayBase> bases;  // Oldest first, as are the next three.
-  std::vector<ClosedLog> logs;
-  std::vector<LoggedUpgrade> upgrades;
-  std::vector<Checkpoint> agreed;  // The last few that the log has announced.
-
-  // The open entries come after `logs`, and only the journal knows of them. This is what they will
-  // be once closed. It has a file already if some have been written to one.
-  ClosedLog open;
-  std::vector<PackedEntries> unfiled;  // The last open entries, which no file has been given.
-  SavedEntries closed_end;             // While there are open entries, the end of `logs`.
-
-  bool has_open_entries() const { return open.last != 0; }
-  WallTime ends_at() const { return calendar_origin + last_anchor.time_since_epoch(); }
-  ReplayPoint end() const { return {spec.archive.value.generation, last_epoch, last}; }
-  uint64_t log_size_from(Index index) const;
-  // Without its open entries. It may be left with no base.
-  LogRun closed_part() const;
-  // Keeps only what a replay from the last base up to that index needs, if it has such a base.
-  void drop_before(Index index);
-
-  TERCET_FIELDS(number, spec, first, whole_at, last, last_epoch, last_mac, last_anchor,
-                calendar_origin, is_copy, has_ended, bases, logs, upgrades, agreed)
-};
-
-// Their snapshots and closed logs.
-std::vector<std::string> files_of_runs(std::span<const LogRun> runs);
-
-// What a catalog of format 4 lacks of a succession. See CatalogFile.
-struct SuccessionNotes {
-  Roster roster;
-  Duration stopped_for{};           // While this archiver ran, by a clock that cannot be set.
-  GuestId stopped;                  // The last of its guests whose stop a site has recorded.
-  std::vector<ReplayPoint> unused;  // Format 5 has a field here.
-  TERCET_FIELDS(roster, stopped_for, stopped, unused)
-};
-
-struct Succession {
-  GuestId id;
-  uint64_t generation = 0;  // Older ones are refused.
-  std::vector<LogRun> runs;
-  std::optional<WallTime> unlisted_since;  // No site has had a guest of it since.
-  SuccessionNotes notes;
-  Duration refused_for{};  // Its feed, for want of room. Its history must expire all the same.
-
-  Standing standing;  // As last recorded. See Catalog::standing_of().
-
-  // Requires: it has runs.
-  WallTime oldest_moment_kept(WallTime now) const;
-  // Of its closed files and cold pages, without its modules.
-  uint64_t bytes() const;
-  uint64_t bytes_of_files() const;
-  TERCET_FIELDS(id, generation, runs, unlisted_since)
-};
-
-// A module, or an exported state that hosts are to fetch.
-struct StoredBlob {
-  std::string hash;
-  std::string file;
-  uint64_t size = 0;
-  WallTime stored;
-  storage::ColdRoot cold;  // That a state names,
-  GuestId succession;      // and whose file has them.
-  Duration age{};          // Since it was stored, or since the archiver started.
-  TERCET_FIELDS(hash, file, size, stored, cold, succession)
-};
 
 struct BeginRun {
   uint64_t number = 0;
@@ -210,12 +103,20 @@ class Catalog {
   struct Printed {
     Bytes notes;  // May be empty.
     Bytes rest;
-    Bytes quorum;  // The peers and the standings. Empty in format 5.
+    Bytes quorum;  // The peers, the standings and the labels of files. Empty in format 5.
   };
+  // It has only the labels of its bundles and of its register's parts, until it is given those.
   static std::optional<Catalog> parse(const Printed& printed);
+  void give_bundle(Bundles::Number number, Bundle bundle);
+  // False if `printed` is no such part.
+  bool give_register_part(const std::string& file, ByteView printed);
+  // For want of a part. It keeps its promise.
+  void forget_register();
   // Requires: no run has open entries.
   Printed print() const;
 
+  // False for a change to a run that it lacks, since that was in a bundle that it was not given.
+  bool can_apply(const CatalogChange& change) const;
   void apply(CatalogChange change);
   void mark_as_copy();
   // For the copy in S3. The modules that those runs need are taken from `source`.
@@ -228,6 +129,7 @@ class Catalog {
   Filing file_entries(GuestId succession, const DrawName& draw_name);
   // Of each run that has open entries. They are then listed as a closed file.
   std::vector<Filing> close_logs(const DrawName& draw_name);
+  std::vector<Filing> close_logs_of(GuestId succession, const DrawName& draw_name);
   void grow_older(Duration passed, const std::set<GuestId>& refused = {});
   // Drops what no restore within a guest's retention needs, and guests stopped for `keep_stopped`.
   // The calendar may be wrong, so whatever goes is old enough by grow_older() too.
@@ -235,8 +137,33 @@ class Catalog {
   // The same while no feed is open, so that modules need not be kept for guests that are starting.
   void prune_at_start(WallTime now, Duration keep_stopped);
 
+  // Makes bundles of `size` stopped guests each. Returns their files' names and contents, which the
+  // caller must write before this catalog. Requires: it has just been pruned.
+  std::map<std::string, Bytes> bundle_stopped(size_t size, Duration keep_stopped,
+                                              const DrawName& draw_name);
+  // Undoes the bundle in that file, even if it was never given it. False if it has no such.
+  bool drop_bundle(const std::string& file);
+  // As bundle_stopped(), for parts of at least `size` bytes.
+  std::map<std::string, Bytes> repack_register(size_t size, const DrawName& draw_name);
+  // If that is the file of a bundle or a part, the next closing writes what it had from memory.
+  bool undo_file(const std::string& file);
+  // The files of the bundles that have been undone since the last call, their own included.
+  std::vector<std::string> take_unbundled_files() { return std::exchange(unbundled_files_, {}); }
+
+  // Do not hold the result while asking for hundreds of others: see Bundles::find().
   const Succession* find(GuestId succession) const;
+  // The loose ones.
   const std::map<GuestId, Succession>& successions() const { return successions_; }
+  const RegisterParts& register_parts() const { return register_parts_; }
+  const Bundles& bundles() const { return bundles_; }
+  std::vector<GuestId> all_successions() const;
+  // Those whose newest guest has that name.
+  std::vector<GuestId> find_named(const std::string& name) const;
+  // How many successions have runs.
+  size_t count_guests() const;
+  SuccessionNotes notes_of(const Succession& succession) const;
+  // Whether its copy of the register has a record of that succession.
+  bool is_in_register(GuestId succession) const;
   // With what its seal and its runs show. One that it has never heard of has an empty standing.
   Standing standing_of(GuestId succession) const;
   // Empty until it has met its set under format 6.
@@ -244,16 +171,19 @@ class Catalog {
   // Of the set that it has been in. Zero if it does not know.
   uint32_t set_size() const;
   const StoredBlob* find_blob(const std::string& hash) const;
+  const StoredBlob* find_blob_in(const std::string& file) const;
+  // The loose ones.
   const std::map<std::string, StoredBlob>& blobs() const { return blobs_; }
   const std::map<std::string, SiteRecords>& sites() const { return sites_; }
   const KeptRegister& kept_register() const { return register_; }
-  // With whether each was stopped.
+  // The loose ones, with whether each was stopped. All in bundles were.
   std::map<GuestId, bool> unlisted_successions() const;
   std::vector<StoredBlob> modules_for(const Succession& succession) const;
   // By tenant: its modules, and the files of its guests that no site lists.
   std::map<std::string, uint64_t> bytes_beside_running_guests() const;
-  // With their sizes.
-  std::map<std::string, uint64_t> files() const;
+  FileSizes files() const;
+  // Without those that bundles name, but with the bundles' own and the register's.
+  FileSizes loose_files() const;
   // With its modules.
   std::set<std::string> files_of(const Succession& succession) const;
 
@@ -267,12 +197,20 @@ class Catalog {
 
  private:
   std::optional<ReplayRange> range_from(const LogRun& run, const ReplayBase& base) const;
+  // These two make it loose. The first also makes it known.
   Succession& succession(GuestId id);
+  Succession& known_succession(GuestId id);
+  void put_blob(const StoredBlob& blob);
+  void unbundle(Bundles::Number number);
+  void unbundle_all();
+  void unbundle_due(Duration keep_stopped);
+  Bundle take_out(std::span<const GuestId> ids, const std::map<std::string, size_t>& module_users);
   void begin_run(BeginRun begun);
   void add_base(AddBase added);
   void adopt_runs(AdoptRuns adopted);
   void put_site(SiteRecords site);
   void store_register(StoreRegister sent);
+  KeptRegister register_without_parts() const;
   std::set<GuestId> listed_successions() const;
   std::set<std::string> modules_in_use() const;
   std::set<GuestId> successions_with_recorded_stops() const;
@@ -284,6 +222,9 @@ class Catalog {
   std::map<std::string, StoredBlob> blobs_;
   std::map<std::string, SiteRecords> sites_;  // Until it has a register.
   KeptRegister register_;
+  RegisterParts register_parts_;
+  Bundles bundles_;
+  std::vector<std::string> unbundled_files_;
 };
 
 }  // namespace tercet::archive

@@ -1,5 +1,7 @@
 #include "archiver/store/catalog_file.h"
 
+#include <algorithm>
+
 #include "common/base/codec.h"
 
 namespace tercet::archive {
@@ -27,7 +29,66 @@ std::vector<Bytes> catalog_records(uint64_t last_block, const Catalog::Printed& 
 Secret key_of_files(ByteView archive_key) { return derive_secret(archive_key, "archive"); }
 
 bool is_closed_file(const std::string& name) {
-  return name.starts_with("entries-") || name.starts_with("snapshot-") || name.starts_with("blob-");
+  return name.starts_with("entries-") || name.starts_with("snapshot-") ||
+         name.starts_with("blob-") || is_annex(name);
+}
+
+bool is_annex(const std::string& name) {
+  return name.starts_with("bundle-") || name.starts_with("register-");
+}
+
+Result<> write_annex(Disk& disk, const Secret& key, const std::string& file, ByteView printed) {
+  auto writer = SealedFileWriter::create(disk, key, file);
+  TERCET_TRY(writer);
+  TERCET_TRY(writer->add(printed));
+  return writer->finish();
+}
+
+Result<Bytes> read_annex(Disk& disk, const Secret& key, const std::string& file) {
+  Bytes printed;
+  TERCET_TRY(read_sealed_file(disk, key, file, [&](ByteView only) { printed = only; }));
+  return printed;
+}
+
+Result<Bytes> open_annex(const Secret& key, const std::string& file, ByteView sealed) {
+  Bytes printed;
+  TERCET_TRY(read_sealed_bytes(sealed, key, file, [&](ByteView only) { printed = only; }));
+  return printed;
+}
+
+Result<Bundle> read_bundle(const std::string& file, const ReadAnnex& read) {
+  const Result<Bytes> printed = read(file);
+  TERCET_TRY(printed);
+  std::optional<Bundle> bundle = Bundle::parse(*printed);
+  if (!bundle) return fail("the file {} is of a later release", file);
+  return std::move(*bundle);
+}
+
+Result<> read_register_parts(Catalog& catalog, const ReadAnnex& read) {
+  for (const RegisterParts::Label& part : catalog.register_parts().labels()) {
+    const Result<Bytes> printed = read(part.file);
+    TERCET_TRY(printed);
+    if (!catalog.give_register_part(part.file, *printed))
+      return fail("the file {} is of a later release", part.file);
+  }
+  return {};
+}
+
+// The newest first: see Catalog::give_bundle().
+std::vector<Error> read_bundles(Catalog& catalog, const ReadAnnex& read) {
+  std::vector<std::pair<Bundles::Number, std::string>> files;
+  for (const auto& [number, each] : catalog.bundles().all())
+    files.emplace_back(number, each.label.file);
+  std::ranges::reverse(files);
+  std::vector<Error> errors;
+  for (const auto& [number, file] : files) {
+    if (Result<Bundle> bundle = read_bundle(file, read)) {
+      catalog.give_bundle(number, std::move(*bundle));
+    } else {
+      errors.push_back(bundle.error());
+    }
+  }
+  return errors;
 }
 
 Result<CatalogFile> CatalogFile::parse(const Secret& key, ByteView sealed) {

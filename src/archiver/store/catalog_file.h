@@ -1,7 +1,7 @@
 // The file that names an archive's closed files. With those, it is a whole archive.
 //
 // Its first record has the SuccessionNotes. An archiver of format 4 reads and writes only the last.
-// From format 6 on, one between those has the peers and the standings.
+// From format 6 on, one between those has the peers, the standings and the labels of the annexes.
 
 #pragma once
 
@@ -13,6 +13,20 @@ namespace tercet::archive {
 // Of every file, from the text of `archive.key`.
 Secret key_of_files(ByteView archive_key);
 bool is_closed_file(const std::string& name);
+
+// Bundles and the register's parts are the catalog's *annexes*: closed files of one record each.
+bool is_annex(const std::string& name);
+// These two block.
+Result<> write_annex(Disk& disk, const Secret& key, const std::string& file, ByteView printed);
+Result<Bytes> read_annex(Disk& disk, const Secret& key, const std::string& file);
+Result<Bytes> open_annex(const Secret& key, const std::string& file, ByteView sealed);
+
+using ReadAnnex = std::function<Result<Bytes>(const std::string& file)>;
+Result<Bundle> read_bundle(const std::string& file, const ReadAnnex& read);
+// Gives the catalog each bundle that can be read, and returns why the others cannot.
+std::vector<Error> read_bundles(Catalog& catalog, const ReadAnnex& read);
+// After a failure the catalog must forget its register.
+Result<> read_register_parts(Catalog& catalog, const ReadAnnex& read);
 
 struct CatalogFile {
   static inline const std::string kName = "catalog";

@@ -155,8 +155,9 @@ TEST(Filing, AnArchiveThatLacksAFiledBatchStopsVouching) {
   }
 }
 
+// The later seeds also close single guests' logs.
 TEST(Filing, WhatWasConfirmedOutlastsAnyLossOfPower) {
-  for (uint64_t seed = 0; seed < 30; ++seed) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
     SCOPED_TRACE(seed);
     sim::Random random(seed);
     FiledArchive archive(seed);
@@ -166,6 +167,7 @@ TEST(Filing, WhatWasConfirmedOutlastsAnyLossOfPower) {
       if (random.percent(10)) archive.store->hurry(id);
       if (random.percent(5)) archive.store->record(EndRun{id});
       if (random.percent(5)) archive.store->when_closed([] {});
+      if (seed >= 30 && random.percent(15)) archive.store->when_closed(id, [] {});
       if (random.percent(70)) archive.world.scheduler.run_for(random.spread(100us, 60ms));
       if (!random.percent(8)) continue;
       archive.lose_power();
