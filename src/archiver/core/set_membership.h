@@ -19,7 +19,7 @@
 #pragma once
 
 #include "archiver/store/archive_store.h"
-#include "cluster/archive/archiver_poll.h"
+#include "cluster/archive/register_reading.h"
 
 namespace tercet::archive {
 
@@ -69,6 +69,7 @@ class SetMembership {
     PeerState first_pages;             // Until it is heard,
     BundlesRead read;                  // and how far those go.
     std::unique_ptr<ArchiverPoll> greeting;
+    std::unique_ptr<RegisterReading> reading;  // After its answer, if its register is newer.
   };
 
   bool has_peers_on_disk() const;
@@ -78,6 +79,7 @@ class SetMembership {
   void choose_peers();
   void greet(const std::string& id, Peer& peer);
   void on_answer(Peer& peer, Greeting::Answer answer);
+  void read_register(Peer& peer, PeerState state);
   void note_start(Peer& peer, uint64_t start);
   void publish(bool counts);
 
