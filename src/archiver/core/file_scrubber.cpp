@@ -47,7 +47,7 @@ bool FileScrubber::has_damaged_module(const Succession& succession) const {
 // A round has all that is loose, and as many bundles as it can read in its period. So running
 // guests do not wait for a day's stopped ones.
 std::vector<host::DiskScrubber::Step> FileScrubber::list_steps() {
-  constexpr size_t kBundlesInARound = 12;
+  constexpr size_t kBundledInARound = 3000;
   std::erase_if(damaged_, [this](const std::string& file) { return !store_.keeps(file); });
   std::vector<host::DiskScrubber::Step> steps;
   const auto add_step = [&](std::function<FileSizes()> list) {
@@ -60,10 +60,12 @@ std::vector<host::DiskScrubber::Step> FileScrubber::list_steps() {
   if (!store_.catalog().loose_files().empty())
     add_step([this] { return store_.catalog().loose_files(); });
   const Bundles& bundles = store_.catalog().bundles();
-  const Bundles::Page page = bundles.page_after(last_bundle_, kBundlesInARound);
-  for (const Bundles::Number number : page.numbers)
-    add_step([&bundles, number] { return bundles.files_in(number); });
-  last_bundle_ = page.has_more ? page.last : 0;
+  auto next = bundles.all().upper_bound(last_bundle_);
+  for (size_t guests = 0; next != bundles.all().end() && guests < kBundledInARound; ++next) {
+    add_step([&bundles, number = next->first] { return bundles.files_in(number); });
+    guests += next->second.successions.size();
+  }
+  last_bundle_ = next == bundles.all().end() ? 0 : next->first - 1;
   return steps;
 }
 

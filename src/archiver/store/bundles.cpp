@@ -226,7 +226,7 @@ Bundles::Page Bundles::page_after(Number last, size_t most_bundles) const {
   Page page{.last = last};
   auto next = all_.upper_bound(last);
   for (; next != all_.end() && most_bundles > 0; ++next, --most_bundles) {
-    page.last = page.numbers.emplace_back(next->first);
+    page.last = next->first;
     std::ranges::copy(next->second.successions, std::back_inserter(page.successions));
   }
   page.has_more = next != all_.end();

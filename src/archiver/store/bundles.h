@@ -88,7 +88,6 @@ class Bundles {
   FileSizes files_in(Number number) const;
 
   struct Page {
-    std::vector<Number> numbers;
     std::vector<GuestId> successions;
     Number last = 0;  // Ask for those after this one next.
     bool has_more = false;
