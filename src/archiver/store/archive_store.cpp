@@ -320,6 +320,8 @@ void ArchiveStore::record(CatalogChange change) {
   } else {
     hurry_all();
   }
+  if (std::holds_alternative<StopNotice>(change))
+    is_closing_due_ |= ++stops_ >= options_.stops_per_closing + busy_guests_;
   write(change);
   for (const std::string& file : files_named_by(change)) {
     recorded_files_.insert(file);
@@ -448,6 +450,7 @@ void ArchiveStore::close_files() {
   journal_bytes_ = filed_bytes_ = 0;
   named_in_journal_.clear();
   std::vector<Catalog::Filing> closing = catalog_.close_logs(names_of_logs());
+  busy_guests_ = closing.size() - std::min(closing.size(), std::exchange(stops_, 0));
   catalog_.grow_older(loop_.now() - std::exchange(aged_at_, loop_.now()),
                       std::exchange(refused_, {}));
   catalog_.prune(loop_.wall_time(), options_.keep_stopped);

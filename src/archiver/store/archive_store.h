@@ -45,6 +45,9 @@ class ArchiveStore {
     // Up to twice this many stopped guests are in each catalog, and a change to another rewrites so
     // many. See journal/an-archive-that-ages.md.
     size_t bundle_size = 256;
+    // Only a closing bundles, so a burst of stops brings one on: this many, and one more for each
+    // busy guest. So such closings cost at most one further file for each stop.
+    size_t stops_per_closing = 256;
     size_t register_part_size = 256 << 10;
     std::function<void(const Error&)> on_failure;  // Nothing more is confirmed after it.
   };
@@ -194,7 +197,9 @@ class ArchiveStore {
   size_t journal_bytes_ = 0;
   uint64_t closed_bytes_ = 0;
   RealTime aged_at_ = loop_.now();
-  std::set<GuestId> refused_;  // Since then.
+  std::set<GuestId> refused_;  // Since then,
+  size_t stops_ = 0;           // as are these.
+  size_t busy_guests_ = 0;     // Then.
   bool is_closing_due_ = false;
   bool is_closing_ = false;
   std::set<GuestId> logs_to_close_;

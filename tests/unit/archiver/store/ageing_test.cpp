@@ -154,6 +154,29 @@ TEST(AgedArchive, AStopCostsNoMoreAfterTenThousandOthers) {
   EXPECT_LT(old.visited, young.visited * 3 / 2);
 }
 
+TEST(AgedArchive, ABurstOfStopsIsBundledAsItComes) {
+  AgedArchive archive(ArchiveStore::Options{}.bundle_size);
+  for (int step = 0; step < 300; ++step) {
+    for (int stop = 0; stop < 10; ++stop) archive.stop(archive.start());
+    archive.pass(100ms);
+    ASSERT_LT(archive.catalog().successions().size(), 800u);
+  }
+}
+
+TEST(AgedArchive, StopsCostBusyGuestsAtMostAFileEach) {
+  AgedArchive archive(ArchiveStore::Options{}.bundle_size);
+  std::vector<GuestId> busy(1000);
+  for (GuestId& id : busy) id = archive.start();
+  archive.pass(61s);
+  const size_t before = archive.files("entries-").size();
+  for (int step = 0; step < 30; ++step) {
+    for (const GuestId id : busy) archive.append(id);
+    for (int stop = 0; stop < 100; ++stop) archive.stop(archive.start());
+    archive.pass(1s);
+  }
+  EXPECT_LE(archive.files("entries-").size() - before, 2 * 3000u);
+}
+
 TEST(AgedArchive, StopsGrowingOnceItsFirstGuestsHaveExpired) {
   AgedArchive archive(/*bundle_size=*/8, /*keep_stopped=*/20min);
   archive.churn(30, 10);
