@@ -17,7 +17,8 @@
 // taken whole. After a refusal the budget is *strict*, and the bucket holds 96 ms, so that what is
 // admitted is answered promptly. That lasts for as long as more is offered than the rate allows.
 // Say the rate is 200 a second. Of 300 requests every half second, 21 are admitted each time. Of 50
-// every half second, all are.
+// every half second, all are. A long flood is likely to go on after a lull, so strictness outlasts
+// it by a quarter of its length, up to nearly a second.
 #pragma once
 
 #include <optional>
@@ -43,6 +44,8 @@ class AdmissionBudget {
   void on_reply(Duration work, Duration took, VirtualTime now);
   // Or a 202 in its place.
   void on_acknowledged(VirtualTime now) { answers_.add(1, now); }
+  // Or the replicas' refusal of a request that had queued too long, which says nothing of a price.
+  void on_turned_away() { ++turned_away_; }
   // The results of calls, as they are sealed.
   void on_results(uint64_t count, VirtualTime anchor) { results_.add(count, anchor); }
   // The guest's own queue has stood since then, and nothing is admitted until it has gone.
@@ -67,6 +70,8 @@ class AdmissionBudget {
   bool has_load_risen(VirtualTime now) const;
   // And whether those were many, and are still coming.
   bool sees_a_surge(VirtualTime now) const;
+  // Whether so many were admitted just now that they would make a long queue, were they dear.
+  bool admits_many(VirtualTime now) const;
   // Whether the guest computes enough to fill a host, and its load is still growing.
   bool is_heavy_and_growing(VirtualTime now) const;
   // How long the bucket takes to empty, if it holds more than a strict one may. The hosts then
@@ -92,7 +97,7 @@ class AdmissionBudget {
   };
   struct Total {
     VirtualTime at;
-    uint64_t count = 0;
+    double count = 0;
 
     double rate_until(const Total& later) const;
   };
@@ -101,9 +106,12 @@ class AdmissionBudget {
     Total replies;
   };
 
+  Total given(VirtualTime at, uint64_t admitted) const;
   double recent_rate(VirtualTime now) const;
   void drain(VirtualTime now);
   void choose_rate(VirtualTime now);
+  bool is_flooded(VirtualTime now) const;
+  void note_refusal(VirtualTime now);
   void become_strict(VirtualTime now);
   double depth() const;
   double strict_depth() const;
@@ -121,11 +129,14 @@ class AdmissionBudget {
   VirtualTime drained_at_;
   bool is_strict_ = false;
   VirtualTime refused_at_;
+  VirtualTime flood_began_;
+  VirtualTime strict_until_;
 
   RecentCount admitted_;
   RecentCount results_;
   RecentCount answers_;
-  uint64_t replies_ = 0;
+  double replies_ = 0;
+  double turned_away_ = 0;
   // Of recent replies, on average.
   Duration work_{};
   Duration took_{};
