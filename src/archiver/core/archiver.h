@@ -47,6 +47,7 @@ class Archiver {
   size_t count_followed() const { return feeds_.count_followed(); }
   const FeedServer::Counters& counters() const { return feeds_.counters(); }
   const ArchiveStore& store() const { return *store_; }
+  ArchiveStore& store() { return *store_; }
   const ColdArchive& cold_pages() const { return cold_; }
 
  private:
