@@ -16,7 +16,7 @@
 
 #pragma once
 
-#include "gateway/archive/archive_window.h"
+#include "gateway/archive/archive_pace.h"
 #include "gateway/archive/epoch_claim.h"
 #include "gateway/requests/pending_requests.h"
 #include "protocol/follower/apply_cursor.h"
@@ -101,6 +101,8 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
     RealTime next_supply;
     RealTime caught_up_at;
     RealTime awaited_until;  // After its link was lost.
+    RecentSpeed speed;
+    bool awaits_room = false;  // To be sent more.
   };
 
   void on_message(const ArchiverAddress& from, Epoch epoch,
@@ -123,6 +125,7 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
   bool is_prefix_of_log(const archive::StoredLog& stored) const;
   void on_stored(Follower& follower, const archive::StoredLog& stored);
   enum class Haste { kNow, kLastChance };
+  bool has_room(const Follower& follower) const;
   void send_entries(Follower& follower, Haste haste = Haste::kNow);
   void hurry_large_batches(Follower& follower);
   const archive::SavedEntries& pack_from(Index first);
@@ -132,6 +135,7 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
   // The size of the set, if those followers are most of it.
   std::optional<size_t> find_quorum(const std::function<bool(const Follower&)>& counts) const;
   void hold_back_guest();
+  size_t most_kept_for(const Follower& follower, RealTime now) const;
   void trim();
   Duration lag(RealTime now) const;
 
@@ -155,7 +159,7 @@ class ArchiveFeed final : private ArchiveLinks::Subscriber {
   Index awaited_through_ = 0;                    // By an output.
   archive::SavedEntries last_packed_;
   Index replayable_ = 0;
-  ArchiveWindow window_;
+  ArchivePace pace_;
   std::optional<RealTime> lagging_since_;  // When the entry after `replayable_` was seen.
   RealTime followed_at_ = loop_.now();     // By a quorum. Kept up only while the guest awaits that.
   RealTime revised_at_;
