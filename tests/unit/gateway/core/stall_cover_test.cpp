@@ -53,6 +53,7 @@ TEST_F(StallCover, GrowsWithTheStallsButOnlyTo256Milliseconds) {
   EXPECT_EQ(wait_on(spec.timing, report().rung), 64ms);
   stall(1, 600ms);
   EXPECT_EQ(wait_on(spec.timing, report().rung), 256ms);
+  EXPECT_EQ(report().leak.value.rung, report().rung);
 }
 
 TEST_F(StallCover, IsNotBegunByAHiccupOrTwo) {
