@@ -51,3 +51,12 @@ All four owed the leak meter 81 bits and were on its top rung, so they replied l
 
 `second-loss-pauses-a-large-guest` kills a second host as soon as the first has been retired. The guest of 500 MiB then gave no reply for 3.02 s, in one run on a busy machine. Its new host may receive 200 MiB/s, so no order of builds can take under 2.5 s, and the standby is already begun at once and made urgent.
 Only a fifth replica, or breaking `--transfer-mib`, would meet 2 s. The first needs a new state of the assignment, and ten pairs of hosts for each such guest. The second takes the network from the logs of the machine's other guests. We built neither, and `sim.open-bug.large-guest-loses-two` stays.
+
+## The counts of release 0.4.0
+
+**`everyday-kill` rebuilt one replica of a guest that the fault had not touched.** We took it for a misjudged seat, and it is not. In five runs the leader called no healthy seat slow or late. Three runs had one such rebuild, and each was a move to keep tenants apart.
+The cluster is crowded, so some guests start where a rule for tenants has to yield, and the repairs add more. The killed host comes back empty after 4 s, and the leader then restores the rule, as the manual promises. We kept that, and the benchmark now counts such moves apart.
+
+**The fleet replaced 79 of 1,500 with no fault.** Its summary has the reasons: 66 were late, 2 slow, 1 moved for a zone, and 10 were not logged. With `--release at-once`, where no seat is judged late, it replaced 4.
+Of its 75 machines of hosts, ten lost a core or more of their six to the hypervisor. The median guest that had a seat replaced owed 24 bits, and the median other guest none. So most of those seats were costing their guests something, and leaving them was right.
+We changed only that [stalls which have ceased](bugs/stalls-replaced-healthy-replicas.md) no longer count, and have not measured that on the fleet. To leave a late seat alone until its guest owes 16 bits would have spared at most 27 of those 76 guests. We did not build it, since the guest would first have to pay for what the gateway already knows.
