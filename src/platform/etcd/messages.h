@@ -10,6 +10,9 @@
 
 namespace tercet::etcd {
 
+// The least key after all that have the prefix. Empty if there is none.
+std::string end_of_prefix(const std::string& prefix);
+
 // By default etcd takes no more conditions or operations than this in a transaction. But each
 // operation may be a transaction itself, which may have as many as the outer one has left unused.
 // So more writes go in groups of half as many. All of them still make one revision.
