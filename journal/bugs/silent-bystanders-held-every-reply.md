@@ -12,4 +12,4 @@ Found by: [the story `control-lost`](../breaking-the-release.md), in 33 seeds of
 
 **Test.** `sim.bystanders-fall-silent`, and in `WithBystanders`: `OnesThatFallSilentAreWaitedForBrieflyAndThenNoMore`, `OnesThatFallSilentHoldUpABusyGuestAsBriefly` and `AWaitThatOneHostDecidesIsCharged`. The first replaces a test that demanded the wait of 512 ms.
 
-**Still open.** A guest that owes over 16 bits waits as before: `WithBystandersAndADeepDebt.OpenBugOnesThatFallSilentAddLittleToItsWait`.
+**Still open.** For half a second, replies wait about 60 ms longer. And a guest that owes over 16 bits waits as before: `WithBystandersAndADeepDebt.OpenBugOnesThatFallSilentAddLittleToItsWait`.

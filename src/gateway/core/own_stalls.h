@@ -16,7 +16,7 @@
 
 namespace tercet::gateway {
 
-class StallWatch {
+class OwnStalls {
  public:
   struct Spell {
     Duration longest_stall{};
@@ -24,7 +24,7 @@ class StallWatch {
   };
 
   // `on_stall` is called for each stall of a spell.
-  StallWatch(Loop& loop, std::function<void(const Spell&)> on_stall);
+  OwnStalls(Loop& loop, std::function<void(const Spell&)> on_stall);
 
   void note_request() {
     has_had_a_request_ = true;

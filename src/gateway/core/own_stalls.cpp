@@ -1,4 +1,4 @@
-#include "gateway/core/stall_watch.h"
+#include "gateway/core/own_stalls.h"
 
 #include <algorithm>
 #include <utility>
@@ -14,12 +14,12 @@ constexpr Duration kCalm = 4s;
 
 }  // namespace
 
-StallWatch::StallWatch(Loop& loop, std::function<void(const Spell&)> on_stall)
+OwnStalls::OwnStalls(Loop& loop, std::function<void(const Spell&)> on_stall)
     : loop_(loop), on_stall_(std::move(on_stall)), timer_(loop.make_timer([this] { on_beat(); })) {}
 
-void StallWatch::set_beat() { timer_->set(next_beat_.emplace(round_up(loop_.now() + 1ns, kBeat))); }
+void OwnStalls::set_beat() { timer_->set(next_beat_.emplace(round_up(loop_.now() + 1ns, kBeat))); }
 
-void StallWatch::on_beat() {
+void OwnStalls::on_beat() {
   const RealTime now = loop_.now();
   const Duration late = now - std::exchange(next_beat_, std::nullopt).value();
   if (std::exchange(has_had_a_request_, false)) watches_until_ = now + kCalm;
@@ -27,7 +27,7 @@ void StallWatch::on_beat() {
   if (late >= kBeat) note_stall(late, now);
 }
 
-void StallWatch::note_stall(Duration length, RealTime now) {
+void OwnStalls::note_stall(Duration length, RealTime now) {
   recent_stalls_.emplace_back(now, length);
   while (recent_stalls_.front().first <= now - kCalm) recent_stalls_.pop_front();
   if (now >= spell_.until) {
