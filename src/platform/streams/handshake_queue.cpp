@@ -26,9 +26,15 @@ HandshakeQueue::HandshakeQueue(EventLoop& loop, Offload offload, Hold hold,
   quitters_turn_.want(true, false);
 }
 
+// Shutting quitters out restores the credit although their storm goes on. Were they forgiven then,
+// each would have to be found out again, a timeout later.
+bool HandshakeQueue::is_calm() const {
+  return credit_ == kMostCredit && started_ >= probation_ends_;
+}
+
 void HandshakeQueue::note_end(bool has_succeeded, ClientSource source) {
   ++(has_succeeded ? counters_->completed : counters_->failed);
-  if (has_succeeded || credit_ == kMostCredit) return;
+  if (has_succeeded || is_calm()) return;
   if (failures_.size() == kMaxWaiting) failures_.clear();
   if (++failures_[source] == kFailuresOfQuitter && quitters_.size() < kMaxWaiting)
     quitters_.insert(source);
@@ -57,6 +63,7 @@ void HandshakeQueue::begin(Step step, ClientSource source) {
   ++waiting_;
   ++counters_->waiting;
   credit_ = std::max(credit_ - 1, -kMostCredit);
+  if (credit_ < 0) probation_ends_ = started_ + kProbation;
   run_next();
 }
 
@@ -131,12 +138,13 @@ void HandshakeQueue::on_ready(bool, bool) {
 
 bool HandshakeQueue::start(Step step, int earned) {
   if (step.owner.expired()) return false;
+  ++started_;
   credit_ = std::min(credit_ + earned, kMostCredit);
-  if (credit_ == kMostCredit) {
+  if (is_calm()) {
     failures_.clear();
     quitters_.clear();
   }
-  if (++started_ % kRound == 0) {
+  if (started_ % kRound == 0) {
     is_gaining_ = arrivals_ - std::exchange(arrivals_before_round_, arrivals_) < kRound;
   }
   run(std::move(step));

@@ -146,6 +146,23 @@ TEST_F(HandshakeQueueTest, NobodyIsShutOutOnceAllThatWaitedHaveGone) {
   EXPECT_EQ(counters->waiting, 0u);
 }
 
+TEST_F(HandshakeQueueTest, ALullInAStormDoesNotClearItsSourceButALongCalmDoes) {
+  const auto is_shut_out_after = [&](int calm_handshakes) {
+    owners.clear();
+    EXPECT_TRUE(eventually([&] { return counters->waiting == 0; }));
+    for (int each = 0; each < calm_handshakes; ++each) {
+      queue->begin(step(1), kCalm);
+      EXPECT_TRUE(eventually([&, before = done.size()] { return done.size() > before; }));
+    }
+    for (int each = 0; each < 2 * HandshakeQueue::kMostCredit; ++each)
+      queue->begin(step(0), kStorm);
+    return shut_out.contains(kStorm);
+  };
+  storm_from(kStorm);
+  EXPECT_TRUE(is_shut_out_after(HandshakeQueue::kProbation - 16));
+  EXPECT_FALSE(is_shut_out_after(HandshakeQueue::kProbation));
+}
+
 TEST_F(HandshakeQueueTest, ASourceThatKeepsGivingUpGoesBehindAnyOther) {
   constexpr size_t kOthers = 400;
   storm_from(kStorm);
