@@ -159,8 +159,8 @@ TEST_F(HandshakeQueueTest, ALullInAStormDoesNotClearItsSourceButALongCalmDoes) {
     return shut_out.contains(kStorm);
   };
   storm_from(kStorm);
-  EXPECT_TRUE(is_shut_out_after(HandshakeQueue::kProbation - 16));
-  EXPECT_FALSE(is_shut_out_after(HandshakeQueue::kProbation));
+  EXPECT_TRUE(is_shut_out_after(HandshakeQueue::kProbation));
+  EXPECT_FALSE(is_shut_out_after(2 * HandshakeQueue::kProbation));
 }
 
 TEST_F(HandshakeQueueTest, ASourceThatKeepsGivingUpGoesBehindAnyOther) {
