@@ -337,13 +337,16 @@ bool Health::is_restless(const Guest& guest) const {
   return found != accused_by_.end() && found->second.size() > guest.assignment().seats.size();
 }
 
+// A leader that is behind reads every heartbeat late. Fewer repairs would only leave it idle later.
 bool Health::do_most_gateways_lag(const Gateways& gateways, RealTime now) const {
   int lagging_less_punctual = 0;
   for (const auto& [id, record] : gateways) {
     const NodeStatus status = status_of(id);
     if (is_lost(status, now)) continue;
     const Duration overdue_by = now - status.heard_at - cluster::heartbeat_period(Role::kGateway);
-    lagging_less_punctual += status.load.delay + std::max(overdue_by, 0ns) > timings::kLag ? 1 : -1;
+    const Duration lag = std::max(status.load.delay - status.unread_for, 0ns) +
+                         std::max(overdue_by - status.unread_for, 0ns);
+    lagging_less_punctual += lag > timings::kLag ? 1 : -1;
   }
   return lagging_less_punctual > 0;
 }

@@ -28,7 +28,8 @@ struct NodeStatus {
   RealTime leaving_changed_at;
   RealTime up_since;
   RealTime heard_at;
-  int64_t followed = 0;  // The revision of etcd that its last heartbeat gave.
+  Duration unread_for{};  // Its messages may lately have waited so long for this controller.
+  int64_t followed = 0;   // The revision of etcd that its last heartbeat gave.
   // A commit has come after one of those, as it would not after one of a former etcd.
   bool is_of_this_etcd = false;
   NodeLoad load;

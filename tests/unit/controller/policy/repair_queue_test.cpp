@@ -60,6 +60,17 @@ TEST_F(Repairs, ALargeFleetHasOneUnderWayForEachHostThatIsLeft) {
   EXPECT_EQ(begun.size(), 400u);
 }
 
+TEST_F(Repairs, HeartbeatsThatOnlyWaitedForTheLeaderDoNotCloseTheWindow) {
+  for (const int number : {1, 2, 3}) status_of(gateway(number)).unread_for = 150ms;
+  for (int n = 0; n < 200; ++n) ask(Harm::kHostIsLost);
+  pass(1s, 180ms);
+  ASSERT_EQ(begun.size(), 96u);
+  pass(1s, 220ms);
+  for (size_t at = 0; at < 96; ++at) finish(begun[at]);
+  pass(1s, 220ms);
+  EXPECT_EQ(begun.size(), 96u + 16);
+}
+
 TEST_F(Repairs, WhileGatewaysLagFewAreUnderWayAndTheWorstHarmGoesFirst) {
   for (int n = 0; n < 16; ++n) ask(Harm::kHostIsLost);
   ask(Harm::kGuestIsPaused, "other");
