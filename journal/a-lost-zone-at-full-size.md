@@ -2,6 +2,8 @@
 
 Tests: `sim.fourth-zone-lost`, `Zones` in `zones_test.cpp`, and `repair_queue_test.cpp`.
 
+[Larger transactions](larger-transactions.md) came after this entry.
+
 The aims were that 2,000 small guests on 600 hosts serve again within 5 s of a lost zone, and within 2 s if they have four replicas in four zones. **Both are missed.**
 
 ## What changed
