@@ -16,6 +16,7 @@ In the test of this, two requests of 20,000 random bytes packed to half the leng
 | **No compression** | Chosen. The archive takes a little over twice the room. |
 
 Old runs still unpack, and an archiver of 0.3.0 takes the new ones, since small runs were never compressed.
+[A fixed code](a-code-with-no-memory.md) later won a third of the length back.
 
 ## Paying for it
 
