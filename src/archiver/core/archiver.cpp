@@ -241,20 +241,20 @@ bool Archiver::serve_peer(Connection& connection, const ArchiverHello& hello) {
 }
 
 PeerState Archiver::give_state(uint64_t after_bundle) const {
-  constexpr size_t kBundlesInAGreeting = 2;
+  constexpr size_t kBundlesInAGreeting = 8;
   const Catalog& catalog = store_->catalog();
   PeerState state;
-  const auto give = [&](const Succession& each) {
-    state.standings.push_back(catalog.standing_of(each.id));
-    if (each.was_only_stopped()) state.stopped.push_back(each.id);
+  const auto give = [&](GuestId id) {
+    state.standings.push_back(catalog.standing_of(id));
+    if (catalog.was_only_stopped(id)) state.stopped.push_back(id);
   };
   const Bundles::Page page = catalog.bundles().page_after(after_bundle, kBundlesInAGreeting);
-  for (const GuestId id : page.successions) give(*catalog.find(id));
+  for (const GuestId id : page.successions) give(id);
   if (page.has_more) {
     state.goes_on = page.last;
     return state;
   }
-  for (const auto& [id, each] : catalog.successions()) give(each);
+  for (const auto& [id, each] : catalog.successions()) give(id);
   state.kept_register = register_.without_entries();
   return state;
 }
@@ -268,7 +268,8 @@ void Archiver::take_states(std::vector<PeerState> states) {
     }
   }
   for (const auto& [id, standings] : by_succession) {
-    for (const Standing& each : standings) feeds_.seal(id, each.generation);
+    const uint64_t generation = std::ranges::max(standings, {}, &Standing::generation).generation;
+    if (generation > store_->catalog().standing_of(id).generation) feeds_.seal(id, generation);
     store_->take_standings(standings);
   }
   std::vector<KeptRegister> registers;
@@ -278,9 +279,9 @@ void Archiver::take_states(std::vector<PeerState> states) {
   // Without the stop, a seal would be kept for good, and be handed back to the peers.
   for (const PeerState& state : states) {
     for (const GuestId id : state.stopped) {
-      const Succession* own = store_->catalog().find(id);
-      if (own && own->generation == 1 && own->notes.stopped != id &&
-          !store_->catalog().is_in_register(id))
+      const Catalog& catalog = store_->catalog();
+      if (!catalog.was_only_stopped(id) && catalog.standing_of(id).generation == 1 &&
+          !catalog.is_in_register(id))
         store_->record(StopNotice{id, id});
     }
   }

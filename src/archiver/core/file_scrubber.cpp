@@ -44,10 +44,10 @@ bool FileScrubber::has_damaged_module(const Succession& succession) const {
                              [this](const StoredBlob& module) { return is_damaged(module.file); });
 }
 
-// A round has all that is loose, and as many bundles as it can read in its period. So running
-// guests do not wait for a day's stopped ones.
+// A round has all that is loose and the next few bundles, so running guests do not wait for a day's
+// stopped ones. Those take an hour or more.
 std::vector<host::DiskScrubber::Step> FileScrubber::list_steps() {
-  constexpr size_t kBundledInARound = 3000;
+  constexpr size_t kBundledInARound = 1000;
   std::erase_if(damaged_, [this](const std::string& file) { return !store_.keeps(file); });
   std::vector<host::DiskScrubber::Step> steps;
   const auto add_step = [&](std::function<FileSizes()> list) {

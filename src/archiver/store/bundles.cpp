@@ -141,7 +141,8 @@ void Bundles::index(Number number, const Bundle& bundle, const Succession& succe
   Bytes encoded;
   print_succession(encoded, succession);
   encoded.shrink_to_fit();
-  TERCET_CHECK(members_.emplace(succession.id, Member{number, std::move(encoded)}).second);
+  const Summary summary{succession.standing, succession.was_only_stopped()};
+  TERCET_CHECK(members_.emplace(succession.id, Member{number, summary, std::move(encoded)}).second);
   if (succession.runs.empty()) return;
   const GuestSpec& spec = succession.runs.back().spec;
   by_name_.emplace(spec.name, succession.id);
@@ -249,6 +250,14 @@ const Succession* Bundles::find(GuestId succession) const {
   if (decoded_.size() == kMostDecoded) decoded_earlier_ = std::exchange(decoded_, {});
   return earlier ? &decoded_.insert(std::move(earlier)).position->second
                  : &decoded_.emplace(succession, decode_member(member->second)).first->second;
+}
+
+std::optional<Bundles::Summary> Bundles::summary_of(GuestId succession) const {
+  const auto member = members_.find(succession);
+  if (member == members_.end()) return std::nullopt;
+  Summary summary = member->second.summary;
+  summary.standing.vouches &= !all_.at(member->second.bundle).label.is_copy;
+  return summary;
 }
 
 std::vector<GuestId> Bundles::find_named(const std::string& name) const {

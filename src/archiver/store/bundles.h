@@ -58,6 +58,11 @@ class Bundles {
     std::optional<Duration> longest_stopped;
     Duration next_pruning = Duration::max();
   };
+  // What a peer that has started is told of each.
+  struct Summary {
+    Standing standing;
+    bool was_only_stopped = false;
+  };
   struct FileUse {
     Number bundle = 0;
     GuestId succession;  // Zero for a module.
@@ -96,6 +101,8 @@ class Bundles {
 
   // Valid until kMostDecoded others have been asked for, or for longer if its bundle is undone.
   const Succession* find(GuestId succession) const;
+  // It decodes nothing.
+  std::optional<Summary> summary_of(GuestId succession) const;
   std::vector<GuestId> find_named(const std::string& name) const;
   const StoredBlob* find_module(const std::string& hash) const;
   std::optional<Number> stored_in(const std::string& file) const;
@@ -120,6 +127,7 @@ class Bundles {
  private:
   struct Member {
     Number bundle = 0;
+    Summary summary;
     Bytes encoded;
   };
 

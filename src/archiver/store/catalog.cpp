@@ -642,7 +642,13 @@ uint32_t Catalog::set_size() const {
   return size;
 }
 
+bool Catalog::was_only_stopped(GuestId id) const {
+  if (const auto bundled = bundles_.summary_of(id)) return bundled->was_only_stopped;
+  return find(id) && find(id)->was_only_stopped();
+}
+
 Standing Catalog::standing_of(GuestId id) const {
+  if (const auto bundled = bundles_.summary_of(id)) return bundled->standing;
   const Succession* own = find(id);
   Standing standing = own ? own->standing : Standing{};
   standing.succession = id;

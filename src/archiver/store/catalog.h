@@ -166,6 +166,7 @@ class Catalog {
   bool is_in_register(GuestId succession) const;
   // With what its seal and its runs show. One that it has never heard of has an empty standing.
   Standing standing_of(GuestId succession) const;
+  bool was_only_stopped(GuestId id) const;
   // Empty until it has met its set under format 6.
   const std::optional<SetPeers>& peers() const { return peers_; }
   // Of the set that it has been in. Zero if it does not know.
