@@ -63,6 +63,20 @@ From a shared machine, with 18 hosts, three controllers, three archivers and S3.
 | A controller's memory, MiB | 7 | 68 | 302 |
 | etcd's memory, MiB | 28 | 100 | 213 |
 
+Archivers then still wrote the whole register at each closing: 1.2 MB for each start and stop after a day, against 74 kB. With their own changes, and all nodes on three cores, a second pair of runs gave:
+
+| | new | a day |
+| --- | --- | --- |
+| A start and a stop, ms of all nodes' CPU | 235 | 217 |
+| The same, kB that all nodes write | 688 | 609 |
+| A failover with the leader lost, s | 0.83 | 0.83 |
+| All controllers start, and deploy a guest, s | 0.48 | 0.97 |
+| A new site and `restore --site`, s | 2.13 | 2.44 |
+
+Three controllers read the pages at once there, which puts their start just at twice.
+
+A test counts an election's bytes to and from the archivers after a month. It gets 171 MB if the leader sends no digests, and must stay under 0.74 MB.
+
 One tenant's month of 21,600 real starts and stops, on the simulator's fakes:
 
 | day | 1 | 5 | 10 | 20 | 30 |
