@@ -43,7 +43,7 @@ The bound counts lists of charges, and needs three things.
 2. **Every count of one is charged.** Both gates make their tries under a cover as on any rung.
 3. **Charges stop at 90 bits.** A cover only raises a rung. The wait that is dropped at its end is that of a guest which owes 54 bits or less, and the next charge restores it.
 
-`leak_costs.cpp` is unchanged. `StallCovers.LetNoHostMoveTheirBeginningOrTheirEnd` tells one scene with and without a host that stalls at will, and compares the rung on every tick. ATTACKS
+`leak_costs.cpp` is unchanged. `StallCovers.LetNoHostMoveTheirBeginningOrTheirEnd` tells one scene with and without a host that stalls at will, and compares the rung on every tick. In six fresh seeds each, `key-by-the-prices` got 97 to 106 bits in an hour, `key-on-any-rung` 63 to 84 and `key-in-silent-steps` 48 to 57, all within their earlier ranges. None of those attackers meets a gateway that stalls.
 
 ## Results
 
