@@ -57,6 +57,8 @@ class MeteredOverload : public testing::TestWithParam<int>, private Schedule::Se
   }
   void owe(int bits) { schedule_.inherit_leak_debt(time_to_pay_off(bits), now_); }
   void speed_hosts_up(double times) { speed_of_all_ = times; }
+  // Each seat then says nothing for 80 ms of every second, at a time of its own.
+  void begin_stalls() { has_stalls_ = true; }
   int64_t bits_owed() const { return schedule_.leak_count(now_).debt / time_to_pay_off(1); }
 
  private:
@@ -73,6 +75,7 @@ class MeteredOverload : public testing::TestWithParam<int>, private Schedule::Se
     auto& [queue, reached, speed] = seats_.at(slot);
     if (random_() % 16 == 0) speed = 0.6 + random_() % 81 / 100.0;
     queue.emplace_back(now_, admitted);
+    if (has_stalls_ && (now_.time_since_epoch() + slot * 328ms) % 1s < 80ms) return;
     for (double left = speed_of_all_ * speed * kEachTick; !queue.empty(); queue.pop_front()) {
       left -= std::exchange(queue.front().second, queue.front().second - left);
       if (left < 0) break;
@@ -95,6 +98,7 @@ class MeteredOverload : public testing::TestWithParam<int>, private Schedule::Se
   std::mt19937 random_{static_cast<unsigned>(GetParam())};
   std::array<Seat, kSeats> seats_;
   double speed_of_all_ = 1;
+  bool has_stalls_ = false;
   std::deque<VirtualTime> unanswered_;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, MeteredOverload, testing::Range(0, 12));
@@ -130,6 +134,15 @@ TEST_P(MeteredOverload, HostsThatHaveRoomAgainGetTheirLoadBackWhateverIsOwed) {
     run(recovery, 6);
     EXPECT_EQ(run(10s, 6).refused, 0) << "after " << overload.count() << " s";
   }
+}
+
+TEST_P(MeteredOverload, HostsThatHaveRoomAgainGetTheirLoadBackThoughTheyOftenStall) {
+  run(5s, 2);
+  run(300s, 6);
+  speed_hosts_up(4);
+  begin_stalls();
+  run(1min, 6);
+  EXPECT_EQ(run(10s, 6).refused, 0);
 }
 
 // An open bug, so the p99 is expected to fail. This test fails once the bug is gone.
