@@ -46,6 +46,7 @@ class Archiver {
   AskMembership::Answer membership() const;
   size_t count_followed() const { return feeds_.count_followed(); }
   const FeedServer::Counters& counters() const { return feeds_.counters(); }
+  const ArchiveStore& store() const { return *store_; }
   ArchiveStore& store() { return *store_; }
   const ColdArchive& cold_pages() const { return cold_; }
 
@@ -74,6 +75,7 @@ class Archiver {
   bool give_cold_pages(Connection& connection, const ReadColdPages& asked);
   bool serve_peer(Connection& connection, const ArchiverHello& hello);
   bool may_answer_of_register(const ArchiverHello& hello) const;
+  bool give_register(Connection& connection, const ReadRegister& asked);
   AskToGive::Answer grant(const AskToGive& asked);
   // Null unless that peer may have it.
   const StoredBlob* find_blob_for(const Link& link, const std::string& hash) const;
@@ -84,7 +86,7 @@ class Archiver {
   void replay(Connection& connection, const AskReplay& asked, bool may_mend);
   void on_damaged_file(const std::string& file, const Error& error);
 
-  PeerState give_state() const;
+  PeerState give_state(uint64_t after_bundle) const;
   void take_states(std::vector<PeerState> states);
 
   AskRoom::Answer room() const;

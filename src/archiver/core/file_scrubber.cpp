@@ -44,17 +44,37 @@ bool FileScrubber::has_damaged_module(const Succession& succession) const {
                              [this](const StoredBlob& module) { return is_damaged(module.file); });
 }
 
+// A round has all that is loose and the next few bundles, so running guests do not wait for a day's
+// stopped ones. Those take an hour or more.
 std::vector<host::DiskScrubber::Step> FileScrubber::list_steps() {
-  constexpr uint64_t kCostOfOpening = 64 << 10;
+  constexpr size_t kBundledInARound = 1000;
   std::erase_if(damaged_, [this](const std::string& file) { return !store_.keeps(file); });
   std::vector<host::DiskScrubber::Step> steps;
-  for (const auto& item : store_.catalog().files()) {
-    steps.emplace_back([this, item](const host::DiskScrubber::Done& done) {
-      const uint64_t cost = store_.keeps(item.first) ? item.second + kCostOfOpening : 0;
-      scrub(item.first, [done, cost] { done(cost, /*is_finished=*/true); });
+  const auto add_step = [&](std::function<FileSizes()> list) {
+    steps.emplace_back([this, list = std::move(list), left = std::make_shared<FileSizes>()](
+                           const host::DiskScrubber::Done& done) {
+      if (left->empty()) *left = list();
+      scrub_next(*left, done);
     });
+  };
+  if (!store_.catalog().loose_files().empty())
+    add_step([this] { return store_.catalog().loose_files(); });
+  const Bundles& bundles = store_.catalog().bundles();
+  auto next = bundles.all().upper_bound(last_bundle_);
+  for (size_t guests = 0; next != bundles.all().end() && guests < kBundledInARound; ++next) {
+    add_step([&bundles, number = next->first] { return bundles.files_in(number); });
+    guests += next->second.successions.size();
   }
+  last_bundle_ = next == bundles.all().end() ? 0 : next->first - 1;
   return steps;
+}
+
+void FileScrubber::scrub_next(FileSizes& left, const host::DiskScrubber::Done& done) {
+  constexpr uint64_t kCostOfOpening = 64 << 10;
+  if (left.empty()) return done(0, /*is_finished=*/true);
+  const auto next = left.extract(left.begin());
+  const uint64_t cost = store_.keeps(next.key()) ? next.mapped() + kCostOfOpening : 0;
+  scrub(next.key(), [done, cost, is_finished = left.empty()] { done(cost, is_finished); });
 }
 
 void FileScrubber::scrub_now(GuestId succession, Task done) {

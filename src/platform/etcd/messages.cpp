@@ -66,8 +66,7 @@ std::string base64(const std::string& bytes) { return absl::Base64Escape(bytes);
 const std::string kNoBound(1, '\0');
 
 std::string key_range(const std::string& prefix, const std::string& first_key) {
-  std::string end = prefix.substr(0, prefix.find_last_not_of('\xff') + 1);
-  if (!end.empty()) ++end.back();
+  const std::string end = end_of_prefix(prefix);
   return fmt::format(R"("key":"{}","range_end":"{}")",
                      base64(first_key.empty() ? kNoBound : first_key),
                      base64(end.empty() ? kNoBound : end));
@@ -102,6 +101,12 @@ std::vector<std::string> operations_for(std::span<const Store::Write> writes) {
 }
 
 }  // namespace
+
+std::string end_of_prefix(const std::string& prefix) {
+  std::string end = prefix.substr(0, prefix.find_last_not_of('\xff') + 1);
+  if (!end.empty()) ++end.back();
+  return end;
+}
 
 std::vector<std::span<const Store::Write>> groups_of(std::span<const Store::Write> writes) {
   std::vector<std::span<const Store::Write>> groups;
