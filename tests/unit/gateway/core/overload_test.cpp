@@ -170,6 +170,31 @@ TEST_F(DearGuest, IsGivenOnlyAFewOfItsFirstBurst) {
   EXPECT_EQ(offer(10, 2s).refused, 0u);
 }
 
+TEST_F(DearGuest, GivesNo202ToTheRepeatOfARequestThatIsThenTurnedAway) {
+  if (!format_rules::sheds_queues(spec.format)) GTEST_SKIP();
+  const auto pay = [&](int number, Await await) -> const Heard& {
+    Heard& heard = answers.emplace_back();
+    gateway->submit(
+        spec.id, {fmt::format("key{}", number), {"GET", "/"}, CallerIdentity{}}, await,
+        [&heard](const Answer& answer) {
+          heard = {answer.verdict, Bytes(answer.reply.response.body), answer.reply.replayed};
+        },
+        {0, gateway_process->loop.received_at()});
+    return heard;
+  };
+  world.scheduler.run_for(2s);
+  for (int number = 1; number < 300; ++number) pay(number, Await::kReply);
+  const Heard& first = pay(300, Await::kReply);
+  world.scheduler.run_for(3s);
+  const Heard& joined = pay(300, Await::kReply);
+  const Heard& hasty = pay(300, Await::kSaved);
+  world.scheduler.run_for(5s);
+  EXPECT_EQ(first.body, problem::kQueuedTooLong.body);
+  EXPECT_EQ(joined.body, problem::kQueuedTooLong.body);
+  EXPECT_FALSE(joined.replayed);
+  EXPECT_EQ(hasty.verdict, Verdict::kUnavailable);
+}
+
 // What was turned away must not pass for what the guest can run, or for cheap requests.
 TEST_F(DearGuest, AnswersPromptlyOnceTheFirstQueueOfALastingFloodHasGone) {
   if (!format_rules::sheds_queues(spec.format)) GTEST_SKIP();
