@@ -45,7 +45,7 @@ The busiest guest logs 9.5 MB/s, and fares worst by far. We did not trace why. T
 | --- | --- | --- |
 | A snapshot only once the log has its size, up to 48 MiB | The third row above. We had expected two fifths fewer bytes of snapshots, and the rate fell by under a tenth. | It would lengthen a replacement and a gateway's failover. The bound on the log is not what mostly calls for these snapshots, or not alone. |
 | Begin a block of the log at a new sector where that saves one | By our reckoning a tenth of the bytes of `churn`, and no write or sync | It needs a new format, and a quarter more zeros and scrubbing. The aim would still be missed twice over. |
-| Snapshots of changed words, in place of pages | Nearly all of the 7.6, since this guest changes one word of each page | Reading, scrubbing and mending a snapshot all go by whole pages. It is the only way we see to bring this scenario under the disk's speed. |
+| Snapshots of changed words, in place of pages | Nearly all of the 7.6, since this guest changes one word of each page | Reading, scrubbing and mending a snapshot all go by whole pages. It is the only way we see to bring this scenario under the disk's speed, and [was built later](patches-in-snapshots.md). |
 | More threads for bulk work on hosts | Not measured. A thread that sleeps until a gap held up the queue, in a scratch program for 6 s. | Kept: there are 16, in place of 4. |
 
 **A quiet host cannot reach 7 on a disk with sectors of 4 KiB.** In `churn` each commit has about three requests. Three copies and their least padding come to over 5 times the clients' bytes, before any snapshot.
