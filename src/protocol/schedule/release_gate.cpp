@@ -45,7 +45,7 @@ VirtualTime ReleaseGate::advance(VirtualTime now, const Watermarks& watermarks) 
   TERCET_CHECK(now == round_down(now, timing_.tick));
   last_try_.reset();
   const bool had_latecomer = std::exchange(has_latecomer_, false);
-  if (slip_) skip_rungs_below_the_meters(now);
+  if (slip_) skip_rungs_below_the_least(now);
   if (slip_ && now < slip_->next_try) return kNothing;
 
   if (!slip_) make_time_for_large_bodies(now);
@@ -144,8 +144,8 @@ void ReleaseGate::climb(VirtualTime now) {
   slip_->next_try = now + wait_on(timing_, slip_->rung) - wait_on(timing_, from);
 }
 
-void ReleaseGate::skip_rungs_below_the_meters(VirtualTime now) {
-  const Rung least = meter_ ? meter_->rung(now) : 0;
+void ReleaseGate::skip_rungs_below_the_least(VirtualTime now) {
+  const Rung least = least_rung(now);
   if (slip_->rung >= least || now < slip_->next_try) return;
   slip_->next_try += wait_on(timing_, least) - wait_on(timing_, slip_->rung);
   slip_->rung = least;

@@ -120,13 +120,12 @@ class ReleaseGate {
   bool is_slipping() const { return slip_.has_value(); }
   bool has_outlasted_top_rung() const { return slip_ && slip_->outlasted_top_rung; }
   Rung rung(VirtualTime now) const {
-    return slip_ ? std::max(slip_->rung, meter_ ? meter_->rung(now) : 0) : held_rung(now);
+    return slip_ ? std::max(slip_->rung, least_rung(now)) : held_rung(now);
   }
   Rung held_rung(VirtualTime now) const {
     return std::max({hold_.rung_at(now), floor_.rung_at(now), for_queue_.rung_at(now),
                      for_large_body_.rung_at(now), for_long_output_.rung_at(now),
-                     rung_for_work(now), lasting_.rung, for_stalls_.rung,
-                     meter_ ? meter_->rung(now) : 0});
+                     rung_for_work(now), lasting_.rung, least_rung(now)});
   }
   Rung rung_for_work(VirtualTime now) const;
   const Hold& hold() const { return hold_; }
@@ -149,13 +148,17 @@ class ReleaseGate {
     VirtualTime began;
   };
 
+  // Unlike the holds, this lifts a slip that is under way too.
+  Rung least_rung(VirtualTime now) const {
+    return std::max(for_stalls_.rung, meter_ ? meter_->rung(now) : 0);
+  }
   VirtualTime due_before(VirtualTime now, Rung rung) const;
   void make_time_for_large_bodies(VirtualTime now);
   void make_time_for_long_work(VirtualTime due, VirtualTime now);
   Hold one_rung_down(const Hold& hold) const;
   void learn_from_charge(const Slip& slip, VirtualTime now);
   void climb(VirtualTime now);
-  void skip_rungs_below_the_meters(VirtualTime now);
+  void skip_rungs_below_the_least(VirtualTime now);
   void end_slip(VirtualTime now);
   void cut_hold_short(VirtualTime now);
 

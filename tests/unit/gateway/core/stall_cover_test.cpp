@@ -56,6 +56,20 @@ TEST_F(StallCover, GrowsWithTheStallsButOnlyTo256Milliseconds) {
   EXPECT_EQ(report().leak.value.rung, report().rung);
 }
 
+TEST_F(StallCover, LiftsASlipThatIsUnderWay) {
+  stall(2, 300ms);
+  for (const size_t host : {0, 1, 2}) machines.at(host).process->loop.pause_for(200ms);
+  send_steadily(30ms);
+  gateway_process->loop.pause_for(70ms);
+  world.scheduler.run_for(70ms);
+  for (int look = 0; look < 300; ++look) {
+    if (look % 5 == 0) send();
+    world.scheduler.run_for(1ms);
+    ASSERT_GE(report().rung, report().leak.value.rung);
+  }
+  EXPECT_EQ(wait_on(spec.timing, report().rung), 256ms);
+}
+
 TEST_F(StallCover, IsNotBegunByAHiccupOrTwo) {
   for (int round = 0; round < 3; ++round) {
     stall(2);
