@@ -35,6 +35,8 @@ The story `stolen-cpu` has the same stalls, and gives the same 60 bits without t
 
 A quiet guest owes 20 bits with the limit of 16, and 11 with that of 3. We chose 16, which the holds use already, so that one old slip does not delay a guest behind a noisy gateway. We also tried one rung more for a guest that passes 32, 37 or 41 bits under its cover. Hardly any seed gets there.
 
+Tests under stalls found two mistakes in the first version. The status left the cover out of `least_rung`, so a test waited for ever for a guest to come down. And a cover did not lift a slip that was under way.
+
 ## Why the bound holds
 
 The bound counts lists of charges, and needs three things.
