@@ -24,8 +24,10 @@ size_t first_position_of(uint32_t slot) { return slot % SlotPatches::kSlotsInGro
 std::span<const SlotPatches::Word> SlotPatches::words_of(uint32_t slot) const {
   const auto group = groups_.find(slot / kSlotsInGroup);
   if (group == groups_.end()) return {};
-  const auto slot_of = [](const Word& word) { return word.position / kWordsInSlot; };
-  return std::ranges::equal_range(*group->second, size_t{slot % kSlotsInGroup}, {}, slot_of);
+  const auto first_from = [&words = *group->second](size_t position) {
+    return std::ranges::lower_bound(words, position, {}, &Word::position);
+  };
+  return {first_from(first_position_of(slot)), first_from(first_position_of(slot) + kWordsInSlot)};
 }
 
 void SlotPatches::apply(uint32_t slot, std::span<char> content) const {
