@@ -1,5 +1,7 @@
 #include "platform/streams/handshake_queue.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "support/loop_test.h"
 
 namespace tercet::net {
@@ -210,6 +212,15 @@ TEST_F(HandshakeQueueTest, ACrowdThatOnlyWaitsIsGivenMoreOfTheCore) {
 }
 
 TEST_F(HandshakeQueueTest, ACrowdThatGrowsIsNot) { EXPECT_EQ(count_favoured(/*newcomers=*/2), 0u); }
+
+// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
+TEST_F(HandshakeQueueTest, OpenBugTellsEachOfAPatientCrowdPromptlyWhetherItIsServed) {
+  constexpr size_t kCrowd = 2000;
+  constexpr size_t kHandshakesInHalfASecond = 500;
+  begin_many(kCrowd);
+  ASSERT_TRUE(eventually([&] { return done.size() + turned_away.size() == kCrowd; }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(done.size(), kHandshakesInHalfASecond), "InHalfASecond");
+}
 
 }  // namespace
 }  // namespace tercet::net
