@@ -15,6 +15,8 @@ All figures of real processes are single runs on three cores of a shared machine
 
 The aim was already met before these changes: the seven guests then had 92%, 148 and 277 ms, and 3 s. But in that run their 90th percentile was again over 5 ms too high ten seconds later. An overload leaves a debt of 30 to 45 bits, whose wait is waived only until the next charge.
 
+After an overload of 70 s, the seven guests owed at most 62 and 67 bits in two runs, and had their usual latency within 4 s.
+
 ## `overload-makes-all-wait` measures its client
 
 The script demands a p99 of 300 ms. Its client uses Node's `http`, which needs a whole core for 7,000 requests a second.
@@ -46,7 +48,7 @@ These figures are from `MeteredOverload`, in exact time.
 | Strictness outlasts a long flood by up to 2 s | Not kept. A burst that is repeated after its `Retry-After` would be trimmed to a tenth. |
 | The same, up to 960 ms | Kept. After a lull of 0.7 s the p99 stays under 250 ms. A longer lull still lets in 0.9 s of work. |
 | Counting refusals with no gap as a flood | Wrong. Light bursts were refused in part, and so kept the budget strict for good. A flood is now an offered rate above the limit. |
-| [A stall's queue does not count against growth](bugs/stalls-kept-a-limit-down.md) | Kept. The load came back after 22 s, in place of 302. |
+| [A stall's queue does not count against growth](bugs/stalls-kept-a-limit-down.md) | Not kept. The load came back after 22 s, in place of 302, but real guests on a shared core then owed 20 to 40 bits more. |
 | A cut waits only for what the hosts cannot have run since the flood began | Not kept. The p99 of the first 3 s fell from 1.52 to 1.00 s, but 9 seeds of 240 then took over 10 s to get their load back, in place of 1. With a margin of 128 ms it was 1.26 s, for a bit more of debt. |
 | With a spent meter, growth with a period of 24 s, in place of 8 | Not kept. The steady p99 fell only from 5.9 to 4.8 s. With 28 s, the load no longer came back in half a minute. |
 | With a spent meter, a cut that allows for a queue of 2 s, in place of 512 ms | Not kept. Cuts then fell below the capacity, as they should, but the p99 was 7 s and 92% was served, against 5.9 s and 98%. |

@@ -36,13 +36,9 @@ void SeatLoad::on_report(const Report& report, const Tolerance& tolerance, Virtu
   const Duration passed = std::clamp(now - std::exchange(reported_at_, now), 0ns, kQueuedShareSpan);
   if (before.done >= counts_from_ && passed > 0ns) {
     averaged_over_ = std::min(averaged_over_ + passed, kQueuedShareSpan);
-    const bool was_queued = before.queue >= kShortestQueue && now > catches_up_by_;
-    queued_share_ = std::lerp(queued_share_, was_queued ? 1.0 : 0.0,
+    queued_share_ = std::lerp(queued_share_, before.queue >= kShortestQueue ? 1.0 : 0.0,
                               to_seconds(passed) / to_seconds(averaged_over_));
   }
-  // A queue that comes all at once is a stall's. A seat that is under half busy runs it in as long.
-  if (before.queue < kShortestQueue && report.queue >= before.queue.value_or(0ns) + kShortestQueue)
-    catches_up_by_ = now + report.queue.value();
   if (spell_ && now - progressed_at_ > kStall) {
     on_stall(now - progressed_at_, now);
     start_over(counts_from_);

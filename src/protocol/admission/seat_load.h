@@ -39,8 +39,7 @@ class SeatLoad {
   void start_over(uint64_t admitted);
 
   bool has_a_queue() const { return spell_.has_value(); }
-  // The share of the last few seconds in which a queue stood, but for the one before a cut, and
-  // for those of stalls that the seat made up for quickly.
+  // The share of the last few seconds in which a queue stood, but for the one before a cut.
   double queued_share() const { return queued_share_; }
   bool is_measured(VirtualTime now) const { return now < measured_until_; }
   bool can_run(double inputs_per_second, VirtualTime now) const;
@@ -72,7 +71,6 @@ class SeatLoad {
   VirtualTime measured_until_;
   VirtualTime busy_at_ = VirtualTime(-1h);
   VirtualTime excused_until_;
-  VirtualTime catches_up_by_;
 };
 
 }  // namespace tercet::protocol

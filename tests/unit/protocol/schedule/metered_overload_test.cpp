@@ -136,13 +136,18 @@ TEST_P(MeteredOverload, HostsThatHaveRoomAgainGetTheirLoadBackWhateverIsOwed) {
   }
 }
 
-TEST_P(MeteredOverload, HostsThatHaveRoomAgainGetTheirLoadBackThoughTheyOftenStall) {
+class StallingHosts : public MeteredOverload {};
+INSTANTIATE_TEST_SUITE_P(Seeds, StallingHosts, testing::Values(1));
+
+// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
+TEST_P(StallingHosts, OpenBugGetTheirLoadBackOnceTheyHaveRoomAgain) {
   run(5s, 2);
   run(300s, 6);
   speed_hosts_up(4);
   begin_stalls();
   run(1min, 6);
-  EXPECT_EQ(run(10s, 6).refused, 0);
+  const int refused = run(10s, 6).refused;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
 }
 
 // An open bug, so the p99 is expected to fail. This test fails once the bug is gone.
