@@ -99,6 +99,8 @@ class ReleaseGate {
   void set_floor(const Hold& floor) { floor_ = floor; }
   // Likewise, for a queue that is growing or draining.
   void make_room(const Hold& room) { for_queue_ = room; }
+  // Likewise, until this is called again. See StallCover.
+  void cover_stalls(Rung rung) { for_stalls_ = {rung, kNever}; }
   // The guest handles a large body from this time on, so its outputs wait longer for a while. That
   // begins only when this time is due: how much sooner a notice had come must not show.
   void note_large_body(VirtualTime at, bool is_long = false) { large_bodies_.emplace(at, is_long); }
@@ -118,12 +120,12 @@ class ReleaseGate {
   bool is_slipping() const { return slip_.has_value(); }
   bool has_outlasted_top_rung() const { return slip_ && slip_->outlasted_top_rung; }
   Rung rung(VirtualTime now) const {
-    return slip_ ? std::max(slip_->rung, meter_ ? meter_->rung(now) : 0) : held_rung(now);
+    return slip_ ? std::max(slip_->rung, least_rung(now)) : held_rung(now);
   }
   Rung held_rung(VirtualTime now) const {
     return std::max({hold_.rung_at(now), floor_.rung_at(now), for_queue_.rung_at(now),
                      for_large_body_.rung_at(now), for_long_output_.rung_at(now),
-                     rung_for_work(now), lasting_.rung, meter_ ? meter_->rung(now) : 0});
+                     rung_for_work(now), lasting_.rung, least_rung(now)});
   }
   Rung rung_for_work(VirtualTime now) const;
   const Hold& hold() const { return hold_; }
@@ -146,13 +148,17 @@ class ReleaseGate {
     VirtualTime began;
   };
 
+  // Unlike the holds, this lifts a slip that is under way too.
+  Rung least_rung(VirtualTime now) const {
+    return std::max(for_stalls_.rung, meter_ ? meter_->rung(now) : 0);
+  }
   VirtualTime due_before(VirtualTime now, Rung rung) const;
   void make_time_for_large_bodies(VirtualTime now);
   void make_time_for_long_work(VirtualTime due, VirtualTime now);
   Hold one_rung_down(const Hold& hold) const;
   void learn_from_charge(const Slip& slip, VirtualTime now);
   void climb(VirtualTime now);
-  void skip_rungs_below_the_meters(VirtualTime now);
+  void skip_rungs_below_the_least(VirtualTime now);
   void end_slip(VirtualTime now);
   void cut_hold_short(VirtualTime now);
 
@@ -167,6 +173,7 @@ class ReleaseGate {
   Hold hold_;
   Hold floor_;
   Hold for_queue_;
+  Hold for_stalls_;
   Hold for_large_body_;
   Hold for_long_output_;
   std::set<std::pair<VirtualTime, bool>> large_bodies_;  // Not yet due.
