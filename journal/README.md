@@ -60,6 +60,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [Bystanders that tenants can reach](bystanders.md): they ended the debts of common stalls, but a tenant on a third of them passed a key in half a minute, so they were left out.
 - [Controllers as bystanders](controllers-as-bystanders.md): what was built instead, with a fixed deadline, and how it was attacked.
 - [A fourth replica as a precaution](a-fourth-replica-as-a-precaution.md): for an hour after a lost seat or a debt.
+- [A cover for stalls](a-cover-for-stalls.md): a gateway that stalls spares its guests the debt, and why the failed requests were the client's lack of connections.
 
 ## Running a guest
 
@@ -118,6 +119,10 @@ The code and every check of it were written and run by models. Where an entry sa
 - [One register](one-register.md): names, stops and credentials, in place of witnesses that objected only if they were up.
 - [One verdict for every way back](one-verdict-for-every-way-back.md): exact, short or a fork.
 - [An archive that is not compressed](an-archive-that-is-not-compressed.md): a frame's length told how alike two requests were.
+- [A code with no memory](a-code-with-no-memory.md): a request's bytes by writer, and how entries lost a third without a compressor's leak.
+- [An archive that ages](an-archive-that-ages.md): bundles of stopped guests, and a copy in S3 that follows only what changes.
+- [Following the archive's pace](the-archives-pace.md): why a window served all or nothing, and what still falls over on a full disk.
+- [The register under a month of churn](the-register-under-churn.md): pages for past guests, digests in place of whole copies, and what a month still costs.
 
 ## Placement and control
 
@@ -144,6 +149,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [A late witness](a-late-witness.md)
 - [A directory for gateways](a-directory-for-gateways.md): each follows only its own guests' records.
 - [A lost zone at full size](a-lost-zone-at-full-size.md): 12 s, where the aim is 5.
+- [Larger transactions](larger-transactions.md): a lost zone's repairs in fewer commits, over gRPC.
 
 ## Cost and scale
 
@@ -213,6 +219,12 @@ The code and every check of it were written and run by models. Where an entry sa
 - [What stops `lost-hosts`](what-stops-lost-hosts.md): the disk's sustained speed, most of which snapshots take.
 - [What a sleep costs](what-a-sleep-costs.md): why a reply is no cheaper than in 0.3.0, and [how to build that release for comparing](the-baseline.md).
 - [Where the time goes](where-the-time-goes.md): the main job on separate machines, beside their limits.
+- [Less on the disk](less-on-the-disk.md): bytes by writer, why yielding by sync time lost, and what still stops `lost-hosts`.
+- [Patches in snapshots](patches-in-snapshots.md): why every snapshot of `lost-hosts` was whole, and how it became a fifteenth of that.
+- [Recovering from an overload](recovering-from-an-overload.md): a threefold overload, and the fleet's guest that stayed behind.
+- [Replicas cut a queue short](replicas-cut-a-queue-short.md): a burst of expensive requests is refused where its price is known.
+- [The price of a handshake](the-price-of-a-handshake.md): a storm's handshakes take turns with requests, and why patient clients still wait.
+- [The whole fleet at its limit](the-whole-fleet-at-its-limit.md): 2,000 guests on 600 hosts, at and beyond what their machines carry.
 
 ## Tenants and operators
 

@@ -28,8 +28,8 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [A failed transaction poisons a shared queue](a-failed-transaction-poisons-a-queue.md)
 - [One new declaration ends all repeats after a restore](one-declaration-ends-all-repeats.md)
 - [An exact restore drops a setting that was given again](exact-restore-drops-what-was-given-again.md)
-- [Late outputs keep requests waiting for a call](late-outputs-keep-requests-waiting-for-a-call.md)
 - [`restore --until` never reaches an earlier guest of the name](until-never-reaches-an-earlier-namesake.md)
+- [Stalls keep an overloaded guest's limit down](stalls-kept-a-limit-down.md)
 
 ## Mended in part
 
@@ -62,6 +62,8 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [A refusal hid an unknown outcome](a-refusal-hid-an-unknown-outcome.md): only a header told the guest that an earlier sending may have been carried out. A true refusal can now give status 0.
 - [HAProxy refused a reply for its headers](haproxy-refuses-a-replys-headers.md): many now pass, but a name of over 255 bytes still does not.
 - [A tenant's start took another's standby](a-start-took-anothers-standby.md): now only from a tenant with more guests. Still open in a full cluster.
+- [Silent bystanders held every reply for 0.6 s](silent-bystanders-held-every-reply.md)
+- [Stalls replaced healthy replicas](stalls-replaced-healthy-replicas.md)
 
 ## Disks and memory
 
@@ -373,6 +375,19 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [The manual turned SQLite's locks off](the-manual-turned-sqlites-locks-off.md)
 - [Two rotations at once left nodes unable to start](two-rotations-leave-nodes-unable-to-start.md)
 - [A used final backup was continued after a second move](used-file-is-continued-after-a-second-move.md)
+- [A busy guest was refused before its archivers' 10 s were over](a-busy-guest-was-refused-before-ten-seconds.md)
+- [A minute of stalls left a wait of half an hour](a-minute-of-stalls-left-a-wait-of-half-an-hour.md)
+- [A short stall jammed every gateway](a-short-stall-jammed-every-gateway.md)
+- [A record that waited to be committed was written again](a-waiting-record-was-written-again.md)
+- [An archiver that was away kept stopped guests for ever](absent-archiver-keeps-stopped-guests.md)
+- [An aged etcd let no controller start](aged-etcd-lets-no-controller-start.md)
+- [Churn filled the register, and slowed every start and election](churn-fills-the-register.md)
+- [Late entries filled a gap in a held span](late-entries-filled-a-gap-in-a-held-span.md)
+- [Late outputs keep requests waiting for a call](late-outputs-keep-requests-waiting-for-a-call.md)
+- [Slow archivers let a guest serve all or nothing](slow-archivers-all-or-nothing.md)
+- [Stopped guests stalled the archivers](stopped-guests-stall-the-archivers.md)
+- [Any reader kept an archiver from deleting anything](stops-keep-an-archiver-from-deleting.md)
+- [To read one guest's log gave every guest a file](stops-leave-the-s3-copy-ever-further-behind.md)
 
 ## Bugs of 7e8ce1c3
 
