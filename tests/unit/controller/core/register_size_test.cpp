@@ -26,6 +26,24 @@ TEST_F(AFullRegister, RefusesNewGuestsButNoStop) {
 
 using TheRegister = Stage;
 
+TEST_F(TheRegister, PacksStopsInTheirOrderHoweverLongTheirGuestsLived) {
+  past_limits = {.recent = 20, .batch = 1};
+  start_cluster(6, 1, 1);
+  const auto has_own_key = [&](GuestId guest) {
+    return !world.etcd.list(cluster::keys::succession(guest)).items.empty();
+  };
+  const GuestId ledger = deploy("ledger").value().spec.id;
+  std::vector<GuestId> jobs;
+  while (jobs.size() < past_limits.recent) {
+    jobs.push_back(deploy("job").value().spec.id);
+    ASSERT_TRUE(stop("job"));
+  }
+  ASSERT_TRUE(stop("ledger"));
+  wait(1s);
+  EXPECT_TRUE(has_own_key(ledger));
+  EXPECT_FALSE(has_own_key(jobs.front()));
+}
+
 TEST_F(TheRegister, ForgetsStopsInTheirOrderHoweverLongTheirGuestsLived) {
   past_limits = {.recent = 0, .batch = 1};
   start_cluster(6, 1, 1);

@@ -353,7 +353,6 @@ TEST_F(SnapshotFileTest, AnotherFormatVersionIsAClearError) {
   EXPECT_THAT(opened.error().message, testing::HasSubstr("format version 99"));
 }
 
-// The step that fails may be the root's own sync, which leaves that root in the page cache alone.
 // Keeps nothing, and notes how much each wait for the disk was for.
 struct PushCounter final : File {
   Result<uint64_t> size() override { return 0; }
@@ -379,6 +378,7 @@ TEST(AnUrgentSnapshot, WaitsForTheDiskOnceForEachHalfMebibyteHoweverSmallItsPiec
   EXPECT_EQ(file->pushes, std::vector<size_t>(8, 512 << 10));
 }
 
+// The step that fails may be the root's own sync, which leaves that root in the page cache alone.
 TEST(SnapshotCrashTest, WhatAnOpeningFindsIsDurable) {
   const Delta delta = make_delta('a', 0, 3);
   for (uint64_t seed = 0; seed < 100; ++seed) {
