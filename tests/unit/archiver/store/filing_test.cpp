@@ -173,7 +173,8 @@ TEST(Filing, AnArchiveThatLacksAFiledBatchStopsVouching) {
   }
 }
 
-// From seed 30 on the files are slow, so that backlogs form.
+// From seed 30 on the files are slow, so that backlogs form. The later seeds also close single
+// guests' logs.
 TEST(Filing, WhatWasConfirmedOutlastsAnyLossOfPower) {
   for (uint64_t seed = 0; seed < 60; ++seed) {
     SCOPED_TRACE(seed);
@@ -186,6 +187,7 @@ TEST(Filing, WhatWasConfirmedOutlastsAnyLossOfPower) {
       if (random.percent(10)) archive.store->hurry(id);
       if (random.percent(5)) archive.store->record(EndRun{id});
       if (random.percent(5)) archive.store->when_closed([] {});
+      if (seed >= 30 && random.percent(15)) archive.store->when_closed(id, [] {});
       if (random.percent(70)) archive.world.scheduler.run_for(random.spread(100us, 60ms));
       if (!random.percent(8)) continue;
       archive.lose_power();
