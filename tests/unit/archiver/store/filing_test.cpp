@@ -173,21 +173,21 @@ TEST(Filing, AnArchiveThatLacksAFiledBatchStopsVouching) {
   }
 }
 
-// From seed 30 on the files are slow, so that backlogs form. The later seeds also close single
-// guests' logs.
+// Half of the seeds have slow files, so that backlogs form. From seed 60 on, single logs are
+// closed.
 TEST(Filing, WhatWasConfirmedOutlastsAnyLossOfPower) {
-  for (uint64_t seed = 0; seed < 60; ++seed) {
+  for (uint64_t seed = 0; seed < 120; ++seed) {
     SCOPED_TRACE(seed);
     sim::Random random(seed);
     FiledArchive archive(seed);
     for (int step = 0; step < 100; ++step) {
-      if (seed >= 30) archive.process->loop.pace.bulk = 200ms;
+      if (seed % 60 >= 30) archive.process->loop.pace.bulk = 200ms;
       const GuestId id = random.percent(70) ? kBusy : kQuiet;
       archive.append(id, random.percent(70) ? kLargeBatch : 100);
       if (random.percent(10)) archive.store->hurry(id);
       if (random.percent(5)) archive.store->record(EndRun{id});
       if (random.percent(5)) archive.store->when_closed([] {});
-      if (seed >= 30 && random.percent(15)) archive.store->when_closed(id, [] {});
+      if (seed >= 60 && random.percent(15)) archive.store->when_closed(id, [] {});
       if (random.percent(70)) archive.world.scheduler.run_for(random.spread(100us, 60ms));
       if (!random.percent(8)) continue;
       archive.lose_power();
