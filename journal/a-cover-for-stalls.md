@@ -35,6 +35,8 @@ The story `stolen-cpu` has the same stalls, and gives the same 60 bits without t
 
 A quiet guest owes 20 bits with the limit of 16, and 11 with that of 3. We chose 16, which the holds use already, so that one old slip does not delay a guest behind a noisy gateway. We also tried one rung more for a guest that passes 32, 37 or 41 bits under its cover. Hardly any seed gets there.
 
+Tests under stalls found two mistakes in the first version. The status left the cover out of `least_rung`, so a test waited for ever for a guest to come down. And a cover did not lift a slip that was under way.
+
 ## Why the bound holds
 
 The bound counts lists of charges, and needs three things.
@@ -43,7 +45,7 @@ The bound counts lists of charges, and needs three things.
 2. **Every count of one is charged.** Both gates make their tries under a cover as on any rung.
 3. **Charges stop at 90 bits.** A cover only raises a rung. The wait that is dropped at its end is that of a guest which owes 54 bits or less, and the next charge restores it.
 
-`leak_costs.cpp` is unchanged. `StallCovers.LetNoHostMoveTheirBeginningOrTheirEnd` tells one scene with and without a host that stalls at will, and compares the rung on every tick. ATTACKS
+`leak_costs.cpp` is unchanged. `StallCovers.LetNoHostMoveTheirBeginningOrTheirEnd` tells one scene with and without a host that stalls at will, and compares the rung on every tick. In six fresh seeds each, `key-by-the-prices` got 97 to 106 bits in an hour, `key-on-any-rung` 63 to 84 and `key-in-silent-steps` 48 to 57, all within their earlier ranges. None of those attackers meets a gateway that stalls.
 
 ## Results
 
