@@ -59,19 +59,19 @@ void RelayPeer::pass_on(PassedRequest request, AcceptedToken token, uint32_t ban
                         Respond respond) {
   const size_t size = size_of(request.input);
   if (!link_->has_room(request.guest, size) ||
-      unanswered_of_[request.guest] == kMaxUnansweredOfGuest) {
+      unanswered_of_[request.guest].by_epoch.size() == kMaxUnansweredOfGuest) {
     return respond({.verdict = Verdict::kUnavailable,
                     .reason = "too many requests are on their way to the guest's gateway"});
   }
   ++counters_.passed_on;
-  ++unanswered_of_[request.guest];
   request.number = ++last_number_;
   request.due = link_->allow_for(request.guest, bandwidth_mib, size, request.due);
+  const Withdrawal::Name name{request.connection, request.request};
   unanswered_.emplace(request.number,
-                      Unanswered{request.guest,
-                                 request.epoch,
-                                 {.connection = request.connection, .request = request.request},
-                                 std::move(respond)});
+                      Unanswered{request.guest, request.epoch, name, std::move(respond)});
+  UnansweredOfGuest& of_guest = unanswered_of_[request.guest];
+  of_guest.by_epoch.emplace(request.epoch, request.number);
+  of_guest.by_name.emplace(name, request.number);
   const SharedBytes* owner = request.input.body_owner;
   if (token.mark == 0)
     return link_->send(request.guest, request, request.input.request.body, owner);
@@ -81,14 +81,15 @@ void RelayPeer::pass_on(PassedRequest request, AcceptedToken token, uint32_t ban
 
 // A withdrawal takes each hop of its request once, so it cannot go round in a loop.
 void RelayPeer::withdraw(const Withdrawal& withdrawal) {
-  if (!unanswered_of_.contains(withdrawal.guest)) return;
+  const auto found = unanswered_of_.find(withdrawal.guest);
+  if (found == unanswered_of_.end()) return;
+  auto& by_name = found->second.by_name;
   Withdrawal passed{withdrawal.guest};
-  for (auto& [number, each] : unanswered_) {
-    if (each.guest != withdrawal.guest || !withdrawal.covers(each.arrival)) continue;
-    if (std::exchange(each.is_withdrawn, true)) continue;
-    passed.names.push_back({each.arrival.connection, each.arrival.request});
+  for (const Withdrawal::Name& name : withdrawal.names) {
+    auto next = by_name.lower_bound({name, 0});
+    for (; next != by_name.end() && next->first == name; next = by_name.erase(next))
+      passed.names.push_back(name);
   }
-  std::ranges::sort(passed.names);
   if (!passed.names.empty()) link_->send(passed.guest, passed);
 }
 
@@ -103,8 +104,11 @@ bool RelayPeer::inquire(const CallId& call, HearCallNews hear) {
 void RelayPeer::take_answer(const PassedAnswer& answer, const SharedBytes& owner) {
   const auto found = unanswered_.extract(answer.number);
   if (!found) return;
-  const GuestId guest = found.mapped().guest;
-  if (--unanswered_of_[guest] == 0) unanswered_of_.erase(guest);
+  const Unanswered& request = found.mapped();
+  UnansweredOfGuest& of_guest = unanswered_of_.at(request.guest);
+  of_guest.by_name.erase({request.name, answer.number});
+  of_guest.by_epoch.erase({request.epoch, answer.number});
+  if (of_guest.by_epoch.empty()) unanswered_of_.erase(request.guest);
 
   std::optional<RealTime> leave_at;
   if (answer.due) leave_at = *answer.due + link_->lag();
@@ -112,21 +116,25 @@ void RelayPeer::take_answer(const PassedAnswer& answer, const SharedBytes& owner
   uint32_t held_ms = 0;
   if (answer.verdict == Verdict::kReplied)
     std::from_chars(answer.reason.data(), answer.reason.data() + answer.reason.size(), held_ms);
-  found.mapped().respond({.verdict = answer.verdict,
-                          .reply = answer.reply,
-                          .reason = answer.reason,
-                          .leave_at = leave_at,
-                          .gateway_url = answer.gateway_url,
-                          .owner = &owner,
-                          .held = held_ms * 1ms});
+  request.respond({.verdict = answer.verdict,
+                   .reply = answer.reply,
+                   .reason = answer.reason,
+                   .leave_at = leave_at,
+                   .gateway_url = answer.gateway_url,
+                   .owner = &owner,
+                   .held = held_ms * 1ms});
 }
 
 bool RelayPeer::give_up_superseded(const std::function<Epoch(GuestId)>& epoch_of) {
   std::vector<uint64_t> superseded;
-  for (const auto& [number, request] : unanswered_) {
-    if (request.epoch < epoch_of(request.guest)) superseded.push_back(number);
+  for (const auto& [guest, of_guest] : unanswered_of_) {
+    const Epoch present = epoch_of(guest);
+    for (const auto& [epoch, number] : of_guest.by_epoch) {
+      if (epoch >= present) break;
+      if (!link_->is_in_doubt()) return true;
+      superseded.push_back(number);
+    }
   }
-  if (superseded.empty() || !link_->is_in_doubt()) return !superseded.empty();
   std::ranges::sort(superseded);
   counters_.unknown += superseded.size();
   for (const uint64_t number : superseded) {

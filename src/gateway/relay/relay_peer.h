@@ -1,6 +1,7 @@
 // A gateway to which we pass requests on, and those of them that await its answers.
 #pragma once
 
+#include <set>
 #include <unordered_map>
 
 #include "gateway/relay/relay_link.h"
@@ -45,9 +46,14 @@ class RelayPeer {
   struct Unanswered {
     GuestId guest;
     Epoch epoch;
-    Arrival arrival;
+    Withdrawal::Name name;
     Respond respond;
-    bool is_withdrawn = false;
+  };
+  // The numbers of one guest's unanswered requests. After a lost zone a gateway has a hundred
+  // thousand, and clients withdraw some all the time. So nothing may look through all of them.
+  struct UnansweredOfGuest {
+    std::set<std::pair<Epoch, uint64_t>> by_epoch;
+    std::set<std::pair<Withdrawal::Name, uint64_t>> by_name;  // Until they are withdrawn.
   };
 
   void take_answer(const PassedAnswer& answer, const SharedBytes& owner);
@@ -65,7 +71,7 @@ class RelayPeer {
   RealTime last_wanted_;
   uint64_t last_number_ = 0;
   std::unordered_map<uint64_t, Unanswered> unanswered_;
-  std::unordered_map<GuestId, size_t> unanswered_of_;
+  std::unordered_map<GuestId, UnansweredOfGuest> unanswered_of_;
   // The peer answers at once, or its link is lost within seconds.
   std::map<uint64_t, HearCallNews> inquiries_;
 };
