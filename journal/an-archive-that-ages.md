@@ -43,7 +43,19 @@ A bundle is also undone when the first of its guests is due to lose any history.
 
 These are from three cores of a shared machine, so the counts say more than the times. Three archivers were given 144,000 copies of one real stopped guest, of 200 tenants, by a program that wrote their folders. So the register and etcd were young. S3 was a mock that takes 80 ms. Then 100 guests a minute came and went for 125 s, beside a ledger with `--archive all`. Each column is one run.
 
-TABLE
+| | new | 144,000 stopped |
+| --- | --- | --- |
+| An archiver's CPU for a start and a stop, idle work included | 12.0 ms | 21.6 ms |
+| Bytes that it writes for those | 94 kB | 94 kB |
+| Bytes that it sends to S3 for those | 5 kB | 5 kB |
+| The longest lag of S3 | 2.2 s | 2.0 s |
+| The ledger's p99, and its slips | 31 ms, none | 31 ms, none |
+| An archiver's memory | 9 MiB | 247 MiB |
+| From a restart until it counts | 0.3 s | 5.2 s |
+| From then until it is no longer `refilling` | 4 s | 19 s |
+| A lost site, from the start of empty archivers until `restore --site` has ended | 3.7 s | 17.3 s |
+
+The last row would take 24 minutes if every file came first, at eight requests of 80 ms at a time. That is computed, and we did not run 0.4.0 at this size.
 
 In the unit test, 500 stops write 3.4 MB and then, after 10,000 others, 31.5 MB without bundles. With them the second figure must stay within 1.5 times the first. In the simulator, idle archivers without bundles sent each other 3.6 kB after 5 stops and 20 kB after 41.
 
@@ -53,8 +65,9 @@ What single changes gained:
 | --- | --- | --- |
 | Bundles: the p99 in `stopped-guests-stall-the-archivers` | 156 ms, 14 slips | 39 ms, 12 slips |
 | A burst of stops brings on a closing | 39 ms, 12 slips | 30 ms, no slip, but on more cores |
-| Bundled guests stay encoded in memory | Over 5 KiB each, by the sizes of the types | 1.6 KiB, measured |
-GAINS
+| Bundled guests stay encoded in memory | Over 5 KiB each, by the sizes of the types | 1.7 KiB, measured |
+| A greeting decodes no bundled guest: a restart | 14.1 s | 5.2 s |
+| The scrubber takes 1,000 bundled guests a round, and not 3,000: CPU for a start and a stop | 28.5 ms | 21.6 ms |
 
 ## Options that we dropped
 
@@ -70,6 +83,7 @@ GAINS
 
 - We thought that bundles alone would pass the script. It ages by 60 stops a second, and a guest is bundled only at the second closing after its stop, so 7,000 were loose. A closing now comes early after 256 stops and one more for each busy guest. The second term keeps the first script's bug away: such closings cost at most one file for each stop.
 - The scrubber first took 12 bundles a round. The simulator, whose bundles have one guest, then left rot unmended for over a minute in 2 seeds of 30. It now counts guests.
+- We thought that an archiver could simply go on without a bundle or a part that it cannot read. [That lost data](bugs/an-unread-bundle-was-taken-for-none.md).
 - We meant to keep bundled guests decoded. A `GuestSpec` takes 2,200 bytes even when empty, and each guest has two.
 
 ## What still grows

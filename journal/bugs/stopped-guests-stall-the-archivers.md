@@ -12,4 +12,4 @@ Found by: a model that aged a cluster by churn.
 
 **Test.** `AgedArchive.*`, of which `AStopCostsNoMoreAfterTenThousandOthers` counts the work at two ages, `sim.stopped-guests-gather`, and `cluster.aged_s3`.
 
-**Cost.** The catalog and two messages between peers have changed in format 6. A bundle that rots while its archiver is down costs that archiver 256 stopped guests, until a peer or its parity gives them back.
+**Cost.** The catalog and two messages between peers have changed in format 6. A bundle that cannot be read keeps its archiver from starting, as a damaged catalog does.

@@ -80,8 +80,10 @@ class Gathering {
     } else {
       const char* kind = run.random.pick(kKinds);
       for (const auto& [name, content] : archiver.disk.image()) {
-        if (name.starts_with(kind) && run.random.percent(30))
-          archiver.disk.rot(name, content.size() / 2);
+        if (!name.starts_with(kind) || !run.random.percent(30)) continue;
+        archiver.disk.rot(name, content.size() / 2);
+        // Or it would not start.
+        if (archive::is_annex(name)) std::ignore = archiver.disk.open("lost-" + name);
       }
     }
     run.fleet.start(archiver);
@@ -123,12 +125,12 @@ class Gathering {
       return range && range->end == standing.head && standing.vouches && standing.generation > 0 &&
              std::ranges::all_of(catalog.files_of(*own), is_sound);
     };
-    const auto is_sound_if_given = [&](const auto& bundle) {
-      return !bundle.second.is_given || is_sound(bundle.second.label.file);
+    const auto has_sound_file = [&](const auto& bundle) {
+      return is_sound(bundle.second.label.file);
     };
     return archiver.membership().counts && !archiver.membership().room.is_refilling &&
            std::ranges::all_of(stopped, has) &&
-           std::ranges::all_of(catalog.bundles().all(), is_sound_if_given);
+           std::ranges::all_of(catalog.bundles().all(), has_sound_file);
   }
 };
 

@@ -81,22 +81,33 @@ Result<std::unique_ptr<ArchiveStore>> ArchiveStore::open(Loop& loop, Disk& disk,
   return store;
 }
 
-Result<> ArchiveStore::read_catalog() {
+// To go on without an annex would delete the files that it names, here and in S3, and the annex
+// could then not be put back. So that takes the operator's word.
+Result<> ArchiveStore::read_catalog(const std::vector<std::string>& names) {
   Result<CatalogFile> file = CatalogFile::read(disk_, key_);
   TERCET_TRY(file);
   last_block_ = file->last_block;
   catalog_ = std::move(file->catalog);
-  const auto read = [this](const std::string& name) {
-    const Result<Bytes> printed = read_annex(disk_, key_, name);
-    return printed || !mend_by_parity(disk_, key_, name) ? printed : read_annex(disk_, key_, name);
-  };
-  unread_annexes_ = read_bundles(catalog_, read);
-  if (const Result<> has_register = read_register_parts(catalog_, read); !has_register) {
-    unread_annexes_.push_back(has_register.error());
-    lacks_register_part_ = true;
-  }
   for (const auto& [name, size] : catalog_.loose_files()) {
     if (is_annex(name)) recorded_files_.insert(name);  // Until the disk has another catalog.
+  }
+  const auto read = [&](const std::string& name) {
+    Result<Bytes> printed = read_annex(disk_, key_, name);
+    if (!printed && mend_by_parity(disk_, key_, name)) printed = read_annex(disk_, key_, name);
+    return printed;
+  };
+  std::map<std::string, Error> unread = read_bundles(catalog_, read);
+  const std::map<std::string, Error> unread_parts = read_register_parts(catalog_, read);
+  lacks_register_part_ = !unread_parts.empty();
+  unread.insert(unread_parts.begin(), unread_parts.end());
+  for (const auto& [name, error] : unread) {
+    if (std::ranges::count(names, "lost-" + name) == 0) {
+      return fail(
+          "{}. Put it back, or give up {} by making a file lost-{} beside it", error.message,
+          name.starts_with("bundle-") ? "its stopped guests" : "this copy of the register", name);
+    }
+    catalog_.drop_bundle(name);
+    unread_annexes_.push_back(error);
   }
   return {};
 }
@@ -105,7 +116,7 @@ Result<> ArchiveStore::read_disk() {
   const auto names = disk_.list();
   TERCET_TRY(names);
   if (std::ranges::count(*names, CatalogFile::kName) > 0) {
-    TERCET_TRY(read_catalog());
+    TERCET_TRY(read_catalog(*names));
   } else if (std::ranges::any_of(*names, is_closed_file)) {
     return fail("the file {} is missing", CatalogFile::kName);
   } else {

@@ -4,6 +4,7 @@
 //   entries-*, snapshot-*,      the closed files that it names. None ever changes
 //   blob-*
 //   bundle-*, register-*        its annexes, with most stopped guests and most of the register
+//   lost-ANNEX                  the operator's word that it may open without that annex
 //   entries-*.new               a busy guest's latest entries, which the journal refers to
 //   log-*                       the journal: every CatalogChange since
 //   journal-end                 a JournalMark
@@ -103,7 +104,7 @@ class ArchiveStore {
 
   // The journal had lost confirmed blocks when it was opened, so all runs have become copies.
   bool was_damaged() const { return was_damaged_; }
-  // Why annexes could not be read when it was opened. It does without what they had.
+  // Why annexes could not be read when it was opened. Its operator has given those up.
   const std::vector<Error>& unread_annexes() const { return unread_annexes_; }
   // A write has failed.
   void give_up(const Error& error);
@@ -139,7 +140,7 @@ class ArchiveStore {
 
   ArchiveStore(Loop& loop, Disk& disk, Options options);
   Result<> read_disk();
-  Result<> read_catalog();
+  Result<> read_catalog(const std::vector<std::string>& names);
   Result<> make_room(const std::vector<std::string>& names);
   Result<> stop_vouching();
 

@@ -194,12 +194,11 @@ void Bundles::mark_as_copies() {
 
 // Questions.
 
-// The label of one that cannot be read stays for as long as its guests would have, so S3 keeps
-// them.
 std::vector<Bundles::Number> Bundles::list_due(Duration keep_stopped) const {
   std::vector<Number> due;
   for (const auto& [number, held] : all_) {
-    const std::optional<Duration> stopped = held.is_given ? held.longest_stopped : Duration{};
+    TERCET_CHECK(held.is_given);
+    const std::optional<Duration>& stopped = held.longest_stopped;
     if (held.label.age >= held.next_pruning ||
         (stopped && *stopped + held.label.age >= keep_stopped))
       due.push_back(number);

@@ -337,17 +337,9 @@ std::vector<Catalog::Filing> Catalog::close_logs_of(GuestId succession, const Dr
 
 // Bundles.
 
-// What it knows already is later. That can be only if this bundle was unreadable for a while.
 void Catalog::give_bundle(Bundles::Number number, Bundle bundle) {
-  const size_t known =
-      std::erase_if(bundle.successions,
-                    [this](const auto& each) {
-                      return successions_.contains(each.first) ||
-                             bundles_.with_succession(each.first);
-                    }) +
-      std::erase_if(bundle.modules, [this](const auto& each) { return find_blob(each.first); });
+  for (const auto& [id, each] : bundle.successions) TERCET_CHECK(!successions_.contains(id));
   bundles_.fill(number, std::move(bundle));
-  if (known > 0) unbundle(number);
 }
 
 void Catalog::unbundle(Bundles::Number number) {
@@ -366,17 +358,11 @@ bool Catalog::drop_bundle(const std::string& file) {
 }
 
 bool Catalog::undo_file(const std::string& file) {
-  const std::optional<Bundles::Number> number = bundles_.stored_in(file);
-  return number ? bundles_.all().at(*number).is_given && drop_bundle(file)
-                : register_parts_.undo(file);
+  return drop_bundle(file) || register_parts_.undo(file);
 }
 
 void Catalog::unbundle_all() {
-  std::vector<Bundles::Number> given;
-  for (const auto& [number, each] : bundles_.all()) {
-    if (each.is_given) given.push_back(number);
-  }
-  for (const Bundles::Number number : given) unbundle(number);
+  while (!bundles_.all().empty()) unbundle(bundles_.all().begin()->first);
 }
 
 void Catalog::unbundle_due(Duration keep_stopped) {

@@ -1,7 +1,5 @@
 #include "archiver/store/catalog_file.h"
 
-#include <algorithm>
-
 #include "common/base/codec.h"
 
 namespace tercet::archive {
@@ -64,29 +62,26 @@ Result<Bundle> read_bundle(const std::string& file, const ReadAnnex& read) {
   return std::move(*bundle);
 }
 
-Result<> read_register_parts(Catalog& catalog, const ReadAnnex& read) {
-  for (const RegisterParts::Label& part : catalog.register_parts().labels()) {
-    const Result<Bytes> printed = read(part.file);
-    TERCET_TRY(printed);
-    if (!catalog.give_register_part(part.file, *printed))
-      return fail("the file {} is of a later release", part.file);
-  }
-  return {};
-}
-
-// The newest first: see Catalog::give_bundle().
-std::vector<Error> read_bundles(Catalog& catalog, const ReadAnnex& read) {
-  std::vector<std::pair<Bundles::Number, std::string>> files;
-  for (const auto& [number, each] : catalog.bundles().all())
-    files.emplace_back(number, each.label.file);
-  std::ranges::reverse(files);
-  std::vector<Error> errors;
-  for (const auto& [number, file] : files) {
-    if (Result<Bundle> bundle = read_bundle(file, read)) {
+std::map<std::string, Error> read_bundles(Catalog& catalog, const ReadAnnex& read) {
+  std::map<std::string, Error> errors;
+  for (const auto& [number, each] : catalog.bundles().all()) {
+    if (Result<Bundle> bundle = read_bundle(each.label.file, read)) {
       catalog.give_bundle(number, std::move(*bundle));
     } else {
-      errors.push_back(bundle.error());
+      errors.emplace(each.label.file, bundle.error());
     }
+  }
+  return errors;
+}
+
+std::map<std::string, Error> read_register_parts(Catalog& catalog, const ReadAnnex& read) {
+  std::map<std::string, Error> errors;
+  for (const RegisterParts::Label& part : catalog.register_parts().labels()) {
+    const Result<> given = read(part.file).and_then([&](const Bytes& printed) -> Result<> {
+      if (catalog.give_register_part(part.file, printed)) return {};
+      return fail("the file {} is of a later release", part.file);
+    });
+    if (!given) errors.emplace(part.file, given.error());
   }
   return errors;
 }

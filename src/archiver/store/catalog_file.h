@@ -23,10 +23,9 @@ Result<Bytes> open_annex(const Secret& key, const std::string& file, ByteView se
 
 using ReadAnnex = std::function<Result<Bytes>(const std::string& file)>;
 Result<Bundle> read_bundle(const std::string& file, const ReadAnnex& read);
-// Gives the catalog each bundle that can be read, and returns why the others cannot.
-std::vector<Error> read_bundles(Catalog& catalog, const ReadAnnex& read);
-// After a failure the catalog must forget its register.
-Result<> read_register_parts(Catalog& catalog, const ReadAnnex& read);
+// These give the catalog each that can be read, and return why the others cannot, by their files.
+std::map<std::string, Error> read_bundles(Catalog& catalog, const ReadAnnex& read);
+std::map<std::string, Error> read_register_parts(Catalog& catalog, const ReadAnnex& read);
 
 struct CatalogFile {
   static inline const std::string kName = "catalog";

@@ -283,7 +283,27 @@ TEST(AgedArchive, ItsRegisterIsWholeAfterAnyChangesAndLossesOfPower) {
   EXPECT_LE(archive.files("register-").size(), 2 * wanted.size() * 210 / 4096);
 }
 
-TEST(AgedArchive, ADamagedBundleCostsOnlyItsOwnGuests) {
+TEST(AgedArchive, WithoutAnAnnexItRefusesToOpenAndLosesNothingWhenThatIsPutBack) {
+  for (const char* kind : {"bundle-", "register-"}) {
+    AgedArchive archive(/*bundle_size=*/8);
+    archive.churn(3, 100);
+    const std::string before = describe(archive), file = archive.files(kind).front();
+    archive.store.reset();
+    const sim::FakeDisk::Image whole = archive.disk.image();
+    ASSERT_TRUE(archive.disk.remove(file));
+
+    const auto opened = ArchiveStore::open(archive.process->loop, archive.disk, archive.options);
+    ASSERT_FALSE(opened);
+    EXPECT_NE(opened.error().message.find(file), std::string::npos);
+    sim::FakeDisk::Image put_back = archive.disk.image();
+    put_back[file] = whole.at(file);
+    archive.disk.restore(put_back);
+    archive.open();
+    EXPECT_EQ(describe(archive), before);
+  }
+}
+
+TEST(AgedArchive, ABundleThatIsGivenUpCostsOnlyItsOwnGuests) {
   AgedArchive archive(/*bundle_size=*/8);
   const GuestId running = archive.start();
   archive.churn(1, 16);
@@ -293,6 +313,7 @@ TEST(AgedArchive, ADamagedBundleCostsOnlyItsOwnGuests) {
   archive.store->record(EndRun{last.successions.front()});
   archive.pass(0s);
   archive.disk.rot(file, 100);
+  ASSERT_TRUE(archive.disk.open("lost-" + file));
   archive.open();
   EXPECT_EQ(archive.store->unread_annexes().size(), 1u);
   EXPECT_EQ(archive.catalog().count_guests(), 9u);
@@ -304,7 +325,9 @@ TEST(AgedArchive, ARegisterThatLacksAPartIsNotPassedOffAsWhole) {
   archive.churn(3, 100);
   archive.put("token", "new");
   archive.pass(0s);
-  archive.disk.rot(archive.files("register-").front(), 100);
+  const std::string file = archive.files("register-").front();
+  archive.disk.rot(file, 100);
+  ASSERT_TRUE(archive.disk.open("lost-" + file));
   for (int start = 0; start < 2; ++start) {
     archive.open();
     EXPECT_FALSE(archive.catalog().kept_register().copy.exists());
