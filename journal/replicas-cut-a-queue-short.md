@@ -13,10 +13,12 @@ Of 2,000 requests of 60 ms that came in half a second, the gateway admitted 1,65
 | --- | --- |
 | Refuse at the gateway on the first notice of long work, if the requests in flight are many more than the guest has lately answered | Dropped on paper. It is the third fix again. A Go server whose first request takes 30 ms would refuse the start of a sale, and slow hosts bring the notice late. |
 | Put requests whose clients have had 504 behind newer ones | Dropped on paper. The guest still does 100 s of useless work, and out of order. |
-| **The replica answers 503 to a request that has queued too long** | Chosen. It needs no guess, since the replica knows how long the request has waited and what the guest did meanwhile. It goes by virtual time, so no host has a say, and the leak meter is not involved. |
+| **The replica answers in the guest's stead to a request that has queued too long** | Chosen. It needs no guess, since the replica knows how long the request has waited and what the guest did meanwhile. It goes by virtual time, so no host has a say, and the leak meter is not involved. |
 
 [We had dropped that option](one-budget-for-admission.md) because a saved input would not be delivered. But an input already says whether its client may get a 202, and replicas already refuse the others when there is no room for their key.
 So the promise stands as the manual gives it: what was acknowledged is delivered, and what was refused is not. What changes is that a request whose client got 504 may now never be carried out unless it is repeated. A 504 has always meant that the outcome is unknown.
+
+The answer was a 503 at first, which [a restore made false](bugs/a-refused-request-ran-after-a-restore.md). It is now a 504.
 
 ## The rule
 

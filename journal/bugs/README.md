@@ -388,6 +388,8 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [Stopped guests stalled the archivers](stopped-guests-stall-the-archivers.md)
 - [Any reader kept an archiver from deleting anything](stops-keep-an-archiver-from-deleting.md)
 - [To read one guest's log gave every guest a file](stops-leave-the-s3-copy-ever-further-behind.md)
+- [A request that replicas had refused ran after a restore](a-refused-request-ran-after-a-restore.md)
+- [An archiver took a bundle that it could not read for none](an-unread-bundle-was-taken-for-none.md)
 
 ## Bugs of 7e8ce1c3
 

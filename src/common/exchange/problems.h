@@ -61,13 +61,12 @@ constexpr Response kKeysFull = TERCET_PROBLEM(
     "The guest has no room to remember another Idempotency-Key of this form, so this request was "
     "not carried out. Use a UUIDv7 as the key, which always has room. Or the guest's tenant can "
     "shorten --key-lifetime or raise --key-history, with `tercet upgrade`.");
-// See guest/work/queue_shedder.h.
-constexpr Response kQueuedTooLong{
-    503, "Content-Type: application/problem+json\r\nRetry-After: 1\r\n",
-    Response(TERCET_PROBLEM(503, "Service Unavailable", "api_error",
-                            "The guest is overloaded. This request waited too long for its turn, "
-                            "and was not carried out."))
-        .body};
+// See guest/work/queue_shedder.h. It is no 503, since the request lies in the archive, and a guest
+// that is restored from a moment earlier carries it out.
+constexpr Response kQueuedTooLong = TERCET_PROBLEM(
+    504, "Gateway Timeout", "api_error",
+    "The guest is overloaded, and this request waited too long for its turn. Repeat it with the "
+    "same Idempotency-Key.");
 constexpr Response kOlderThanGuest = TERCET_PROBLEM(
     410, "Gone", "idempotency_error",
     "The call is older than this guest, and another of its name may have carried it out.");

@@ -4,7 +4,7 @@
 // cheap. A gateway learns a request's price only once it has run, so it admits nearly all. That is
 // two minutes of work, for clients who get 504 after 10 s, and nobody else is served meanwhile.
 //
-// So the replica answers 503 in the guest's stead, once a request has waited for half of its reply
+// So the replica answers 504 in the guest's stead, once a request has waited for half of its reply
 // timeout. It does so only for a queue that *stands*: the guest has been computing for seconds, on
 // several requests that had all waited long. A few slow requests ahead of many cheap ones make no
 // such queue, and nor does a pause, an upgrade or a partner, since the guest then mostly waits.

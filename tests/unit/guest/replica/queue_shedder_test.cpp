@@ -28,6 +28,7 @@ class LongQueue : public testing::Test {
     return std::ranges::count_if(requests, [&](InputId request) {
       const Received reply = driver().reply_to(request).value();
       EXPECT_TRUE(reply.status == 200 || reply.body == problem::kQueuedTooLong.body) << reply.body;
+      EXPECT_NE(reply.status, 503) << "a restored guest may yet carry it out";
       return reply.status == 200;
     });
   }
