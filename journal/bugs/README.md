@@ -390,6 +390,7 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [To read one guest's log gave every guest a file](stops-leave-the-s3-copy-ever-further-behind.md)
 - [A request that replicas had refused ran after a restore](a-refused-request-ran-after-a-restore.md)
 - [An archiver took a bundle that it could not read for none](an-unread-bundle-was-taken-for-none.md)
+- [A call that an overloaded guest skipped was not repeated](a-skipped-call-was-not-repeated.md)
 
 ## Bugs of 7e8ce1c3
 
