@@ -57,6 +57,8 @@ These are from three cores of a shared machine, so the counts say more than the 
 
 The last row would take 24 minutes if every file came first, at eight requests of 80 ms at a time. That is computed, and we did not run 0.4.0 at this size.
 
+All five scripts and their controls now exit 0. The first needed today's commands: one archiver by `--archivers 1`, and a release of the fork. A lost site then cost 7 s of payments, with churn or without.
+
 In the unit test, 500 stops write 3.4 MB and then, after 10,000 others, 31.5 MB without bundles. With them the second figure must stay within 1.5 times the first. In the simulator, idle archivers without bundles sent each other 3.6 kB after 5 stops and 20 kB after 41.
 
 What single changes gained:
