@@ -1,6 +1,7 @@
 #include "controller/state/register_choice.h"
 
 #include <algorithm>
+#include <unordered_set>
 
 #include "cluster/records/past_page.h"
 #include "controller/state/damaged_records.h"
@@ -12,21 +13,50 @@ namespace {
 using archive::RegisterCopy;
 using archive::RegisterEntry;
 
+// Of the successions that have a key of their own or are in a page, among some other numbers.
+std::unordered_set<uint64_t> ids_in(const RegisterCopy& copy) {
+  std::unordered_set<uint64_t> ids;
+  for (const auto& [key, value] : copy.entries) {
+    if (key.starts_with(cluster::keys::kSuccessions))
+      ids.insert(cluster::keys::id_at_end_of(key).value);
+    if (!cluster::is_page_of_successions(key)) continue;
+    for (const uint64_t id : cluster::keys_in_page(value->view())) ids.insert(id);
+  }
+  return ids;
+}
+
+// A succession moves between its own key and pages, so a missing key need not be a missing record.
+void drop_known_successions(const RegisterCopy& copy, std::vector<RegisterEntry>& gaps) {
+  if (gaps.empty()) return;
+  const std::unordered_set<uint64_t> known = ids_in(copy);
+  const auto is_known = [&](const cluster::PastEntry& entry) { return known.contains(entry.key); };
+  for (auto& [key, value] : gaps) {
+    if (key.starts_with(cluster::keys::kSuccessions)) {
+      if (known.contains(cluster::keys::id_at_end_of(key).value)) value.reset();
+    } else if (cluster::is_page_of_successions(key)) {
+      auto page = cluster::parse_page(value->view());
+      if (!page || std::erase_if(*page, is_known) == 0) continue;
+      value = page->empty() ? std::nullopt : std::optional(SharedBytes(cluster::print_page(*page)));
+    }
+  }
+  std::erase_if(gaps, [](const RegisterEntry& gap) { return !gap.value; });
+}
+
 void fill_gaps(RegisterCopy& copy, const RegisterCopy& other) {
   std::vector<RegisterEntry>& entries = copy.entries;
-  const auto own_count = std::ssize(entries);
+  std::vector<RegisterEntry> gaps;
   for (const RegisterEntry& entry : archive::changes_between(entries, other.entries)) {
     if (!entry.value) continue;
-    const auto own_end = entries.begin() + own_count;
-    const auto own =
-        std::ranges::lower_bound(entries.begin(), own_end, entry.key, {}, &RegisterEntry::key);
-    if (own == own_end || own->key != entry.key) {
-      entries.push_back(entry);
+    const auto own = std::ranges::lower_bound(entries, entry.key, {}, &RegisterEntry::key);
+    if (own == entries.end() || own->key != entry.key) {
+      gaps.push_back(entry);
     } else if (!is_sound_record(entry.key, own->value->view())) {
       *own = entry;
     }
   }
-  std::ranges::inplace_merge(entries, entries.begin() + own_count, {}, &RegisterEntry::key);
+  drop_known_successions(copy, gaps);
+  const auto first_added = entries.insert(entries.end(), gaps.begin(), gaps.end());
+  std::ranges::inplace_merge(entries, first_added, {}, &RegisterEntry::key);
 }
 
 // The file may have been used, so neither it nor the archive is known to lack nothing.

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/records/keys.h"
+#include "cluster/records/past_page.h"
 #include "cluster/records/register_records.h"
 
 namespace tercet::controller {
@@ -28,6 +29,19 @@ std::vector<std::string> hashes_in(const RegisterCopy& copy) {
   return hashes;
 }
 
+archive::RegisterEntry own_key(uint64_t id) {
+  return {cluster::keys::succession({id}), SharedBytes(print_record(cluster::SuccessionRecord{}))};
+}
+
+archive::RegisterEntry page(const std::string& key, const std::vector<uint64_t>& ids) {
+  std::vector<cluster::PastEntry> entries;
+  entries.reserve(ids.size());
+  for (const uint64_t id : ids) entries.push_back(cluster::pack_succession({id}, {}));
+  return {key, SharedBytes(cluster::print_page(entries))};
+}
+
+auto is(const archive::RegisterEntry& entry) { return testing::FieldsAre(entry.key, entry.value); }
+
 TEST(RegisterChoice, AnOldEtcdKeepsNothingThatTheNewestCopyLacks) {
   const RegisterCopy old = copy_of("one", {1, 900}, {token("ann", "stolen"), token("bob", "gone")});
   const RegisterCopy newest = copy_of("one", {2, 5}, {token("ann", "fresh")});
@@ -51,6 +65,22 @@ TEST(RegisterChoice, AnEtcdWithoutARegisterAddsOnlyWhatTheArchiversLack) {
   const RegisterCopy own{.entries = {token("ann", "stolen"), token("bob", "b")}};
   const RegisterCopy stored = copy_of("one", {2, 5}, {token("ann", "fresh")});
   EXPECT_THAT(hashes_in(choose_register({own, {stored}})), ElementsAre("fresh", "b"));
+}
+
+TEST(RegisterChoice, AnEtcdWithoutARegisterAddsNoKeyOfASuccessionThatWasPacked) {
+  const auto files = page(cluster::keys::kPastFiles + "ann/1", {7});
+  const auto stops = page(cluster::keys::kPastStops + "ann/1", {8});
+  const RegisterCopy own{.entries = {own_key(7), own_key(8), own_key(9)}};
+  EXPECT_THAT(choose_register({own, {copy_of("one", {2, 5}, {files, stops})}}).entries,
+              ElementsAre(is(files), is(stops), is(own_key(9))));
+}
+
+TEST(RegisterChoice, AnEtcdWithoutARegisterAddsOfItsPagesOnlyWhatTheArchiversLack) {
+  const std::string stops = cluster::keys::kPastStops + "ann/";
+  const auto files = page(cluster::keys::kPastFiles + "ann/1", {6, 7});
+  const RegisterCopy own{.entries = {page(stops + "1", {6}), page(stops + "2", {7, 8, 9})}};
+  EXPECT_THAT(choose_register({own, {copy_of("one", {2, 5}, {files, own_key(8)})}}).entries,
+              ElementsAre(is(files), is(page(stops + "2", {9})), is(own_key(8))));
 }
 
 TEST(RegisterChoice, AnotherSitesRegisterIsMergedFromItsNewestCopyWhateverItsMark) {
