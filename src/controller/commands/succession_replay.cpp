@@ -133,12 +133,15 @@ Outcome<> SuccessionReplay::choose_succession(const Listings& answers) {
   const archive::SuccessionSummary* newest = nullptr;
   ArchiverAddress holder;
   // The register has the order of those that are recent, and needs no calendar for it. But it has
-  // no number for one that a leader of format 5 started, however recently.
+  // no number for one that a leader of format 5 started, however recently. And it forgets each
+  // tenant's stops apart, so a forgotten one is sure to be the earlier only within a tenant.
   const auto rank = [&](const archive::SuccessionSummary& own,
                         const archive::SuccessionSummary& rival) {
     const auto record = successions_.find(own.succession);
     const auto rivals = successions_.find(rival.succession);
-    const bool is_in_order = record && !record->name.empty() && (!rivals || rivals->number > 0);
+    const auto is_recent = [](const auto& found) { return found && !found->name.empty(); };
+    const bool is_in_order = is_recent(record) && (!rivals || rivals->number > 0) &&
+                             (is_recent(rivals) || own.tenant == rival.tenant);
     return std::tuple(is_in_order ? record->number : 0, own.born, own.replayable);
   };
   for (const auto& [archiver, summaries] : answers) {

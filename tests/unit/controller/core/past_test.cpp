@@ -1,4 +1,6 @@
 // The register's records of past guests: packing loses none, and their number costs nothing.
+#include <gtest/gtest-spi.h>
+
 #include "archiver/core/missed_stops.h"
 #include "cluster/records/past_page.h"
 #include "controller/past/successions.h"
@@ -178,6 +180,129 @@ TEST_F(AnArchiverThatWasAway, LearnsOfAStopThatTheRegisterHasForgotten) {
   leave();
   churn(Successions::kMostEnded + 200, "ann");
   return_and_expect_one_stop();
+}
+
+class AForgottenStop : public PackedRecords {
+ protected:
+  static constexpr int kStopsToForget = Successions::kMostEnded + 200;
+
+  // No gateway of this stage feeds an archiver, so the test gives them the guest's log.
+  GuestId archive_and_stop(const GuestSpec& spec, const std::string& final_state = {}) {
+    const auto deploy_as_operator = [&](auto done) { leader().deploy({spec, "module"}, done); };
+    const GuestSpec started = ask<GuestStatus>(deploy_as_operator).value().spec;
+    for (auto& [id, keeper] : archivers)
+      keeper.archiver->store().record(archive::BeginRun{1, started, Checkpoint{}.index});
+    stop_by_force(spec.name, final_state);
+    return started.id;
+  }
+  void stop_by_force(const std::string& name, const std::string& final_state = {}) {
+    const StopTerms terms{.is_forced = true, .final_state = final_state};
+    EXPECT_TRUE(ask([&](auto done) { leader().stop(name, std::nullopt, done, {}, terms); }));
+  }
+  // Whether the operator's restore of that name asks the archivers for the log of `guest`.
+  bool restore_chooses(const std::string& name, GuestId guest) {
+    wait(1s);
+    bool is_asked_for = false;
+    world.fabric.tap = [&, question = encode(archive::AskStanding{guest, {}})](
+                           const std::string& from, const std::string& to, ByteView message) {
+      is_asked_for |= from[0] == 'c' && to[0] == 'a' && message.find(question) != ByteView::npos;
+    };
+    EXPECT_FALSE(ask<GuestStatus>([&](auto done) { leader().restore_from_archive({name}, done); }));
+    world.fabric.tap = {};
+    return is_asked_for;
+  }
+
+  void start_till_in_a_roll() {
+    formats_of_hosts.newest = number_of(Format::kFifth);
+    start_cluster(6, 1, 1);
+    for (const char* id : {"a1", "a2", "a3"}) start_archiver(id);
+    wait(5s);
+    ASSERT_TRUE(start({spec_of("till", "ann")}));
+    wait(5s);
+  }
+  void finish_roll() {
+    formats_of_hosts = known_formats();
+    for (const char* id : {"h1", "h2", "h3", "h4", "h5", "h6"}) {
+      kill(id);
+      start_host(id);
+    }
+    await_register();
+  }
+  // Its hosts are down, so only the archivers can tell that it was stopped.
+  bool is_till_listed_under(const sim::Etcd::Copy& copy) {
+    wait(5s);
+    for (const char* id : {"c1", "g1", "h1", "h2", "h3", "h4", "h5", "h6"}) kill(id);
+    for (const char* id : {"a1", "a2", "a3"}) kill_archiver(id);
+    world.etcd.restore(copy);
+    for (const char* id : {"a1", "a2", "a3"}) start_archiver(id);
+    start_controller("c1");
+    wait(30s);
+    return count_keys(keys::kGuests + "till") > 0;
+  }
+  bool is_revived_after(int later_stops, bool finishes_roll) {
+    start_till_in_a_roll();
+    const sim::Etcd::Copy copy = world.etcd.copy();
+    if (finishes_roll) finish_roll();
+    stop_by_force("till");
+    churn(later_stops, "ann");
+    return is_till_listed_under(copy);
+  }
+};
+
+TEST_F(AForgottenStop, IsNotTakenForEarlierThanAnotherTenantsNamesake) {
+  start_cluster(6);
+  start_archivers();
+  archive_and_stop(spec_of("shop", "bob"));
+  const GuestId last = archive_and_stop(spec_of("shop", "ann"));
+  churn(kStopsToForget, "ann");
+  EXPECT_TRUE(restore_chooses("shop", last));
+}
+
+TEST_F(AForgottenStop, IsNotTakenForEarlierThoughItsFinalBackupIsRemembered) {
+  start_cluster(6);
+  start_archivers();
+  archive_and_stop(spec_of("shop", "bob"));
+  const GuestId last = archive_and_stop(spec_of("shop", "ann"), std::string(64, 'a'));
+  churn(kStopsToForget, "ann");
+  EXPECT_TRUE(restore_chooses("shop", last));
+}
+
+using AnEtcdOfFormat5 = AForgottenStop;
+
+TEST_F(AnEtcdOfFormat5, RevivesNoGuestWhoseStopWasPackedAfterTheRoll) {
+  EXPECT_FALSE(is_revived_after(3, /*finishes_roll=*/true));
+}
+
+TEST_F(AnEtcdOfFormat5, RevivesNoGuestThatWasLatelyStoppedInTheRoll) {
+  EXPECT_FALSE(is_revived_after(3, /*finishes_roll=*/false));
+}
+
+// These three are open bugs, so the promise is expected to fail.
+TEST_F(AnEtcdOfFormat5, OpenBugRevivesNoGuestWhoseStopWasForgottenAfterTheRoll) {
+  const bool is_revived = is_revived_after(kStopsToForget, /*finishes_roll=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_revived), "is_revived");
+}
+
+TEST_F(AnEtcdOfFormat5, OpenBugRevivesNoGuestWhoseStopWasForgottenInTheRoll) {
+  const bool is_revived = is_revived_after(kStopsToForget, /*finishes_roll=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_revived), "is_revived");
+}
+
+// Only its record tells a restore that the archive has every reply of a stopped guest.
+TEST_F(AForgottenStop, OpenBugHasItsRecordForAsLongAsItsArchive) {
+  start_cluster(6);
+  start_archivers();
+  const GuestId shop = archive_and_stop(spec_of("shop", "ann"));
+  const auto can_be_judged = [&] {
+    return archivers.at("a1").archiver->store().catalog().find_named("shop").empty() ||
+           std::ranges::any_of(world.etcd.list(keys::kPastStops).items, [&](const auto& page) {
+             return cluster::page_has_key(*page.value, shop.value);
+           });
+  };
+  churn(3, "ann");
+  ASSERT_TRUE(eventually(can_be_judged));
+  churn(kStopsToForget, "ann");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_be_judged()), "can_be_judged");
 }
 
 TEST(MissedStops, ARecordThatWasLostOrDamagedIsNoStop) {
