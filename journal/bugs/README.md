@@ -24,6 +24,8 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [A gateway that alone cannot reach the archivers keeps its guests](a-gateway-cut-from-the-archivers-keeps-its-guests.md)
 - [A stored call's result, or a feed, turns a crash into a halt](a-stored-result-or-a-feed-makes-a-crash-final.md)
 - [Under an old etcd, the repeat of a payment gets 404 or 401](an-old-etcd-says-404-to-a-paid-repeat.md)
+- [An etcd of format 5 revives a guest whose stop is forgotten](an-etcd-of-format-5-revives-a-forgotten-stop.md)
+- [A clean stop is restored as short](a-clean-stop-is-restored-as-short.md)
 - [C without the header ignores TZ](c-without-the-header-ignores-tz.md)
 - [A failed transaction poisons a shared queue](a-failed-transaction-poisons-a-queue.md)
 - [One new declaration ends all repeats after a restore](one-declaration-ends-all-repeats.md)
@@ -380,6 +382,8 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [A short stall jammed every gateway](a-short-stall-jammed-every-gateway.md)
 - [A record that waited to be committed was written again](a-waiting-record-was-written-again.md)
 - [An archiver that was away kept stopped guests for ever](absent-archiver-keeps-stopped-guests.md)
+- [An etcd of format 5 overrode packed stops](an-etcd-of-format-5-overrode-packed-stops.md)
+- [A forgotten stop restored another tenant's namesake](a-forgotten-stop-restored-another-tenants-namesake.md)
 - [An aged etcd let no controller start](aged-etcd-lets-no-controller-start.md)
 - [Churn filled the register, and slowed every start and election](churn-fills-the-register.md)
 - [Late entries filled a gap in a held span](late-entries-filled-a-gap-in-a-held-span.md)
