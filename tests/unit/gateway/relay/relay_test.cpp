@@ -47,6 +47,7 @@ class RelayTest : public testing::Test {
     std::optional<uint64_t> refused_token;
     std::deque<Submitted> submitted;
     std::vector<Withdrawal> withdrawals;
+    size_t owners_sought = 0;
   };
   struct Heard {
     std::optional<Verdict> verdict;
@@ -63,6 +64,7 @@ class RelayTest : public testing::Test {
 
   void start(Node& node) {
     const auto find = [this, &node](GuestId) -> std::optional<Relay::Owner> {
+      ++node.owners_sought;
       if (node.owner.empty()) return std::nullopt;
       node.address = node.owner + ":1";
       return Relay::Owner{node.epoch, node.owner == node.id, node.address, node.version,
@@ -165,6 +167,19 @@ TEST_F(RelayTest, AWithdrawalFollowsItsRequestToTheOwnerOnce) {
   ASSERT_EQ(b.withdrawals.size(), 1u);
   EXPECT_TRUE(b.withdrawals[0].covers({b.submitted[0].connection}));
   EXPECT_FALSE(b.withdrawals[0].covers({7})) << "That is a connection of the owner's own";
+}
+
+TEST_F(RelayTest, WhatAwaitsAFormerOwnerIsReviewedByGuestAndNotByRequest) {
+  warm_up();
+  constexpr size_t kRequests = 1000;
+  for (size_t each = 0; each < kRequests; ++each) send();
+  ASSERT_TRUE(gets(b, kRequests));
+  tell(a, "c", 2);
+  a.owners_sought = 0;
+  world.scheduler.run_for(1s);
+  EXPECT_LT(a.owners_sought, kRequests);
+  for (Submitted& request : b.submitted) reply(b, request);
+  for (const Heard& heard : answers) EXPECT_EQ(verdict_of(heard), Verdict::kReplied);
 }
 
 TEST_F(RelayTest, ARequestThatIsWithdrawnWhileItWaitsForAnOwnerIsNeverPassedOn) {
