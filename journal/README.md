@@ -318,3 +318,4 @@ The code and every check of it were written and run by models. Where an entry sa
 - [Judging time in CI](judging-time-in-ci.md): which planted bugs the tests of the 2 s pause and of unshifted timing catch.
 - [The faults that 0.2.0 admitted](the-faults-that-0.2.0-admitted.md): whether each of K1 to K105 is fixed or listed.
 - [What format 5 costs](what-format-5-costs.md): all its mends together, on a request's path.
+- [Tests changed at the limits](tests-changed-at-the-limits.md): second readers' verdicts on the tests that the work on speed and age changed.
