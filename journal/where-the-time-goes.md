@@ -1,6 +1,6 @@
 # Where the time goes
 
-The newest table is [the last](#the-table). It is of a quarter of the brief's fleet, which took 1,678 of the 2,048 cores that we can have.
+The newest table is [the last](#the-whole-fleet), of 2,000 guests on 600 hosts at a tenth of the brief's rate. [The one before](#the-table) is of a quarter of that fleet, at the full rate for each guest.
 
 ## The questions, written before the first run
 
@@ -226,3 +226,79 @@ The marks and the limits are as in the first run.
 
 The cluster's own record of the run with faults was too large for its share of the copy, and we released the machines before we saw that. The leader's log went with its destroyed machine. So that run has only the clients' side: its inbound pauses and its check of the placement rule are lost.
 The leaders' machine was destroyed in the last two seconds of the load, which shows little. Three starts that were under way failed, with an unknown outcome.
+
+## The whole fleet
+
+[Its own entry](the-whole-fleet-at-its-limit.md) has the questions, the machines, what was scaled down, and our mistakes. Each column is one run, named for the requests offered a second. The second and the last are of 85807e9b, and the others of 95922406. In the last, the machine m19 and then the zone z3 were cut off.
+
+|  | 800,000 a second | 800,000, at once | 1,200,000 | 1,800,000 | 1,100,000, with faults |
+| --- | --- | --- | --- | --- | --- |
+| **Replies a second** | 769,188 | 779,237 | 1,044,875 | 1,105,049 | 651,064 |
+| The limit of the gateways' links | 1,997,159 | 2,033,111 | 2,021,081 | 1,980,253 | 1,957,989 |
+| Bytes that a gateway sends for a reply | 5,197 | 5,105 | 5,136 | 5,242 | 5,301 |
+| Refused, timed out | 3.3%, 0.0% | 2.2%, 0.0% | 11.8%, 0.0% | 37.2%, 0.0% | 27.3%, 0.0% |
+| Wrong, doubled, forgotten | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| **µs a reply:** hosts, gateways, archivers | 155, 67, 20 | 166, 63, 20 | 119, 61, 17 | 111, 72, 17 | 156, 96, 16 |
+| **Latency, ms:** p50, p99 | 75, 649 | 34, 407 | 142, 611 | 238, 910 | 376, 64,376 |
+| The least that the machines allow | 9 | 9 | 9 | 9 | 9 |
+| **Deploying:** guests served after, s † | 11.6, 21.9, 24.6 | 17.9, 34.3, 37.6 | 12.8, 23.4, 24.9 | 12.7, 25.7, 27.9 | 11.6, 21.3, 22.9 |
+| **Serving:** guests' p50, ms † | 73, 276, 724 | 32, 121, 976 | 156, 305, 656 | 270, 432, 957 | 364, 11,284, 77,003 |
+| Guests' p99, ms † | 222, 511, 1,920 | 144, 449, 2,079 | 314, 682, 2,390 | 559, 1,144, 4,518 | 13,769, 50,198, 85,059 |
+| Guests that the meter delayed | 1909 | 0 | 1996 | 2019 | 2108 |
+| **Repair:** guests paused for, s † |  |  |  |  | 4.9, 7.7, 15.3 |
+| Seats replaced after each fault, s † |  |  |  |  | m19: 3.8, 4.3, 4.3; z3: 7.1, 9.7, 12.8 |
+| Gateways changed after each fault, s † |  |  |  |  | z3: 2.8, 4.4, 4.6 |
+| **Stages, ms:** typical, slowest 1% |  |  |  |  |  |
+| Sealing | 2.5, 3.9 | 2.2, 3.6 | 3.1, 4.6 | 3.5, 4.7 | 4.1, 4.1 |
+| Reaching the replica | 3.5, 110.2 | 3.4, 213.8 | 7.7, 99.7 | 25.7, 90.8 | 200.8, 223.4 |
+| Running | 0.0, 0.1 | 0.1, 81.1 | 0.1, 0.1 | 0.1, 0.1 | 0.5, 1138.8 |
+| Syncing | 0.0, 0.0 | 1.2, 0.0 | 0.0, 0.0 | 0.0, 0.0 | 0.0, 0.0 |
+| Returning | 6.9, 55.8 | 6.8, 60.1 | 9.4, 97.0 | 17.6, 99.1 | 297.9, 623.4 |
+| Held | 34.6, 551.5 | 0.0, 0.0 | 61.5, 257.3 | 101.5, 408.2 | 1734.2, 2050.7 |
+| **Gateways' cores, %** ‡ | 16, 4, 0, 2, 25, 52 | 15, 4, 0, 2, 26, 52 | 20, 5, 0, 3, 27, 45 | 25, 5, 0, 3, 26, 41 | 20, 5, 0, 2, 27, 46 |
+| Running, waiting for the disk, asleep, % | 86, 0, 14 | 86, 0, 14 | 94, 0, 6 | 91, 0, 9 | 94, 0, 6 |
+| The busiest thread's cores † | 0.54, 0.67, 0.78 | 0.48, 0.61, 0.70 | 0.63, 0.72, 0.76 | 0.66, 0.70, 0.73 | 0.63, 0.71, 0.75 |
+| Cores stolen † | 0.1, 0.8, 2.1 | 0.2, 1.0, 2.6 | 0.1, 1.1, 1.8 | 0.3, 1.3, 1.8 | 0.3, 0.5, 1.2 |
+| MB/s on the link † | 68, 71, 73 | 67, 71, 72 | 96, 103, 109 | 92, 148, 168 | 66, 81, 91 |
+| **Hosts' cores, %** ‡ | 15, 2, 5, 3, 18, 58 | 16, 2, 5, 4, 18, 55 | 16, 2, 4, 4, 19, 55 | 16, 2, 4, 3, 18, 57 | 17, 2, 5, 4, 18, 54 |
+| Running, waiting for the disk, asleep, % | 34, 11, 55 | 41, 12, 47 | 35, 10, 56 | 34, 10, 56 | 42, 13, 45 |
+| The busiest thread's cores † | 0.18, 0.21, 0.26 | 0.17, 0.20, 0.26 | 0.21, 0.29, 0.37 | 0.17, 0.29, 0.36 | 0.18, 0.22, 0.25 |
+| Cores stolen † | 0.3, 2.6, 4.6 | 0.8, 2.7, 5.1 | 0.6, 2.5, 4.5 | 0.6, 2.3, 3.2 | 0.6, 2.2, 5.3 |
+| MB/s on the link † | 38, 39, 40 | 38, 40, 40 | 54, 71, 80 | 54, 68, 82 | 46, 51, 54 |
+| MB/s to the disk † | 81, 84, 90 | 77, 83, 86 | 92, 118, 128 | 93, 116, 121 | 87, 101, 108 |
+| **Archivers' cores, %** ‡ | 5, 1, 7, 1, 15, 71 | 6, 1, 6, 1, 17, 68 | 7, 1, 6, 2, 20, 64 | 8, 1, 6, 2, 20, 63 | 7, 1, 6, 2, 20, 65 |
+| Running, waiting for the disk, asleep, % | 46, 11, 43 | 51, 12, 36 | 59, 10, 31 | 61, 10, 29 | 60, 11, 29 |
+| The busiest thread's cores † | 0.21, 0.24, 0.25 | 0.21, 0.26, 0.29 | 0.26, 0.30, 0.35 | 0.26, 0.30, 0.32 | 0.25, 0.29, 0.34 |
+| Cores stolen † | 0.0, 0.5, 1.1 | 0.1, 1.2, 1.8 | 0.1, 0.6, 0.9 | 0.2, 0.9, 1.4 | 0.1, 0.8, 1.2 |
+| MB/s on the link † | 42, 47, 47 | 44, 45, 45 | 56, 63, 66 | 59, 63, 64 | 36, 40, 42 |
+| MB/s to the disk † | 89, 98, 99 | 90, 95, 96 | 89, 99, 117 | 101, 108, 109 | 62, 69, 73 |
+| **Generators' cores, %** ‡ | 22, 6, 0, 4, 25, 44 | 22, 6, 0, 5, 25, 42 | 28, 7, 0, 5, 25, 35 | 35, 7, 0, 6, 25, 28 | 28, 7, 0, 5, 25, 36 |
+| Running, waiting for the disk, asleep, % | 96, 0, 4 | 98, 0, 2 | 99, 0, 1 | 100, 0, 0 | 99, 0, 1 |
+| The busiest thread's cores † | 0.43, 0.51, 0.54 | 0.45, 0.48, 0.53 | 0.40, 0.44, 0.45 | 0.46, 0.51, 0.54 | 0.40, 0.43, 0.44 |
+| Cores stolen † | 0.1, 0.9, 2.4 | 0.3, 1.4, 2.8 | 0.3, 0.9, 2.2 | 0.5, 1.2, 1.8 | 0.3, 0.9, 2.3 |
+| MB/s on the link † | 17, 17, 17 | 17, 17, 17 | 25, 25, 26 | 36, 36, 37 | 23, 24, 25 |
+
+The marks are as in the first run.
+
+### The limits of that run
+
+- **The rate.** An idle link carried about 170 MB/s, and a gateway sends 5,200 bytes for a reply. So 60 gateways allow 2,000,000 a second, and we reached 55% of that.
+- **The latency.** Half a tick, two round trips of 2.1 ms and a sync of 0.7 ms make 9 ms. The typical request took 75, or 34 with no schedule.
+- **A repair** needs about 0.35 s to notice the loss, and a few round trips. A machine took 4.3 s and a zone 12.8. Those count from the start of the cut, which took about 1.1 s to reach all machines.
+
+### Why the last were last, in that run
+
+| phase | the last | why |
+| --- | --- | --- |
+| Deploying | Those at the end of the line | The rate was steady, at about 80 guests a second. We did not profile it. |
+| Serving | The slowest 1% of requests | They were held for 260 to 550 ms, as the meter delayed nearly every guest. With no schedule they took 214 ms to reach a replica. The worst hosts' machines lost 3 to 5 of their 8 cores to the hypervisor, which is the likely cause of both. |
+| A lost machine | All alike | Half of its 99 seats took 3.8 s, and the last 4.3. So the time went before the repairs, or in each one, and not in their queue. We did not trace it. |
+| A lost zone | Those at the end of the queue | The new leader took 1.4 s, and 671 guests had new gateways after 4.6. The 2,023 seats came at under half of their rate with a light load. |
+| After the zone | Guests that went up to 54 s with no reply | [The fleet fell back](bugs/a-lost-zone-under-load-starts-a-storm.md) after its repair, and moved and rebuilt guests that had lost nothing. |
+
+### What stands in the way of that run
+
+- **The gateways refuse before their machines are full.** Their cores were 41 to 52% idle, and the busiest thread took at most 0.78 of one. But their tunnels took a quarter of the machine, or one whole core, at every load. The tunnel may be the limit, though the link did not reach its idle rate. We did not separate the two.
+- **A reply costs the hosts 111 to 166 µs,** against 43 with 500 guests at 5,000 requests a second. Each guest here has a tenth of that rate, so fewer requests share a tick's messages and sync.
+- **The deadline of 12 ms is too short for these machines.** The median guest's p99 was 222 ms against 144 at once, where the aim is 20 ms more.
+- **A zone** misses its 5 s [even with a light load](larger-transactions.md#what-stands-in-the-way). Under load, the storm that follows costs far more than the repair.
