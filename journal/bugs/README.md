@@ -32,6 +32,7 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [An exact restore drops a setting that was given again](exact-restore-drops-what-was-given-again.md)
 - [`restore --until` never reaches an earlier guest of the name](until-never-reaches-an-earlier-namesake.md)
 - [Stalls keep an overloaded guest's limit down](stalls-kept-a-limit-down.md)
+- [A lost zone under load starts a storm](a-lost-zone-under-load-starts-a-storm.md)
 
 ## Mended in part
 
@@ -395,6 +396,7 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [A request that replicas had refused ran after a restore](a-refused-request-ran-after-a-restore.md)
 - [An archiver took a bundle that it could not read for none](an-unread-bundle-was-taken-for-none.md)
 - [A call that an overloaded guest skipped was not repeated](a-skipped-call-was-not-repeated.md)
+- [A gateway looked through all that it had passed on](a-gateway-looked-through-all-that-it-had-passed-on.md)
 
 ## Bugs of 7e8ce1c3
 
