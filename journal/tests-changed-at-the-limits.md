@@ -67,3 +67,16 @@ The work on one disk, stalls, overload and age changed these existing tests. Thr
 | `bits-lengthen-the-deadline` would accept a cover that never ends, and the request brake's bug in format 5 has no test. | Nothing yet. |
 
 `HandshakeQueueTest.ASourceThatKeepsGivingUpGoesBehindAnyOther` had failed once in a whole run on a crowded machine. It judged the order in which handshakes began by the order in which two threads ended them.
+
+## After a restore stopped closing the journal
+
+A restore now closes only its own guest's log. Two suites had used a restore to have the whole journal closed. These had no second reader.
+
+| test | change |
+| --- | --- |
+| `CopyInS3` | One case failed every time, and the other passed only by the archiver's closing after a minute. Both now begin with an archiver that closes every second, and go on with the usual one once S3 has followed. Their assertions are unchanged. All 40 runs under stalls of 20 to 300 ms passed. |
+| `RotInTheOnlyArchive` | It is unchanged, and passes. But the ledger's last entries now stay in the journal, so its case of a rotten log may be weaker than it was. |
+
+## The harder guest of `Fetching`
+
+Under stalls of 20 to 300 ms, the case of untaken results failed 2 runs of 20 with a load average of about 50 on 32 cores, and 3 of 8 with one of over 100. Each time the guest answered no request for a minute, while its hosts were too slow for it. The known issues have that bug. The case runs in the quiet phase.

@@ -1,49 +1,22 @@
 """A large ledger's cold pages in the archive's copy in S3."""
 
 import datetime
-import os
-import pathlib
 import shutil
 import signal
-import subprocess
 
 from harness import wait_until
 from ledgers import LARGE, PAYMENTS, LargeLedgerTest
+from quick_archiver import QuickArchiver
 from seaweed import start_store
 from shops import ShopTest
 
 
-class LedgersInS3(LargeLedgerTest, ShopTest):
+class LedgersInS3(QuickArchiver, LargeLedgerTest, ShopTest):
     def setUp(self):
         self.store = start_store(self)
         cluster = self.start(hosts=7, archivers=1, s3_url=self.store.bucket)
         self.archive = cluster.folder / "archive/a1"
-        self.log = cluster.folder / "logs/a1.log"
-        self.command = pathlib.Path(f"/proc/{cluster.pid('a1')}/cmdline").read_bytes().split(b"\0")[:-1]
-        self.program = os.readlink(f"/proc/{cluster.pid('a1')}/exe")
-        cluster.kill("a1", how=signal.SIGTERM)
-        self.archiver = None
-        self.addCleanup(self.end_archiver)
-        self.restart_archiver()
-
-    def end_archiver(self):
-        if self.archiver:
-            self.archiver.terminate()
-            self.archiver.wait()
-
-    def restart_archiver(self, *flags):
-        """It closes its files every second, which `tercet up` has no option for."""
-        self.end_archiver()
-        with self.log.open("ab") as log:
-            self.archiver = subprocess.Popen([*self.command, "--close-every=1s", *flags], executable=self.program,
-                                             stdout=log, stderr=log)
-
-        def is_ready():
-            try:
-                return self.cluster.admin("a1", "GET", "/health").status == 200
-            except OSError:
-                return False
-        wait_until("it is back", lambda: is_ready() and self.cluster.status()["archivers"][0]["state"] == "up")
+        self.take_over_archiver()
 
     def page_objects(self):
         return {name: size for name, size in self.store.objects().items() if name.startswith("a1/pages-")}

@@ -5,18 +5,20 @@ import shutil
 import signal
 
 from harness import fresh_key, tercet, uuid7, wait_until
+from quick_archiver import QuickArchiver
 from seaweed import SECRET_KEY, start_store
 from shops import ShopTest
 
 CARD = 4111111111111111
 
 
-class CopyInS3(ShopTest):
+class CopyInS3(QuickArchiver, ShopTest):
     def setUp(self):
         super().setUp()
         self.store = start_store(self)
         self.start(hosts=7, archivers=1, s3_url=self.store.bucket + "/site/")
         self.archive = self.cluster.folder / "archive" / "a1"
+        self.take_over_archiver()
 
     def await_copy(self):
         def is_current():
@@ -25,10 +27,11 @@ class CopyInS3(ShopTest):
             return (copied <= files and
                     self.store.curl("/site/a1/catalog").stdout == (self.archive / "catalog").read_bytes())
 
-        # A restore has the journal closed at once, and not within a minute.
-        self.cluster.deploy("other", "payments", "--archive=all")
-        self.cluster.insist("other", "GET", "/total")
-        self.cluster.run("restore", "other", "--from-archive", "--replace")
+        # Of four new catalogs, the last was written after this began. The usual archiver then writes none for a minute.
+        seen = set()
+        wait_until("S3 follows", lambda: seen.add(self.store.curl("/site/a1/catalog").stdout) or len(seen) > 4)
+        self.end_archiver()
+        self.cluster.up()
         wait_until("S3 has the catalog", is_current)
 
     def test_a_site_that_is_lost_with_its_archivers_comes_back_as_forks(self):
@@ -66,9 +69,9 @@ class CopyInS3(ShopTest):
     def test_no_call_waits_for_a_store_that_hangs_and_no_old_disk_overwrites_the_copy(self):
         cluster = self.cluster
         self.store.process.send_signal(signal.SIGSTOP)
-        cluster.kill("a1", how=signal.SIGTERM)
+        self.end_archiver()
         shutil.copytree(self.archive, cluster.folder / "old-disk")
-        cluster.up()
+        self.restart_archiver()
         self.open_shop("shop")
         self.assertEqual(self.charge(1).status, 200)
         wait_until("the lag shows", lambda: cluster.metrics("a1")["tercet_archiver_s3_lag_seconds"] > 2)
