@@ -33,6 +33,7 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [`restore --until` never reaches an earlier guest of the name](until-never-reaches-an-earlier-namesake.md)
 - [Stalls keep an overloaded guest's limit down](stalls-kept-a-limit-down.md)
 - [A lost zone under load starts a storm](a-lost-zone-under-load-starts-a-storm.md)
+- [A stalled gateway leaves an input's timing to two replicas](a-stalled-gateway-leaves-timing-to-two.md)
 
 ## Mended in part
 
