@@ -1645,7 +1645,7 @@ components:
         tenant: {type: string, description: "To which its set is dedicated, if any."}
         guests: {type: integer, description: "In its archive, stopped ones included."}
         bytes: {type: integer}
-        refilling: {type: boolean, description: "It may lack a stopped guest, or history, that another of its set has."}
+        refilling: {type: boolean, description: "It may lack a stopped guest, or history, that another of its set has. This is also true while it is down."}
         set_size: {type: integer}
         counts: {type: boolean, description: "It is up, and has heard its peers since it started."}
         unheard: {type: array, items: {type: string}, description: "The peers that it waits for."}

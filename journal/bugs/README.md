@@ -391,6 +391,7 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [Late outputs keep requests waiting for a call](late-outputs-keep-requests-waiting-for-a-call.md)
 - [Slow archivers let a guest serve all or nothing](slow-archivers-all-or-nothing.md)
 - [Stopped guests stalled the archivers](stopped-guests-stall-the-archivers.md)
+- [A restarted archiver was shown as refilled](restarted-archiver-shown-as-refilled.md)
 - [Any reader kept an archiver from deleting anything](stops-keep-an-archiver-from-deleting.md)
 - [To read one guest's log gave every guest a file](stops-leave-the-s3-copy-ever-further-behind.md)
 - [A request that replicas had refused ran after a restore](a-refused-request-ran-after-a-restore.md)

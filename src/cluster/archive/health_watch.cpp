@@ -11,10 +11,12 @@ constexpr unsigned kMostUnansweredQuestions = 3;
 
 }  // namespace
 
-HealthWatch::HealthWatch(Loop& loop, Network& network, ArchiverAddress archiver)
+HealthWatch::HealthWatch(Loop& loop, Network& network, ArchiverAddress archiver,
+                         std::function<Store::Revision()> registered_at)
     : loop_(loop),
       network_(network),
       archiver_(std::move(archiver)),
+      registered_at_(std::move(registered_at)),
       timer_(loop.make_timer([this] { ask(); })) {
   timer_->set(loop.now());
 }
@@ -26,6 +28,7 @@ void HealthWatch::ask() {
     link_ = network_.connect(archiver_.address, the_node(Role::kArchiver, archiver_.id));
     link_->start({[this](const SharedBytes& answer) {
                     unanswered_ = 0;
+                    answered_for_ = asked_for_;
                     const auto room = decode<AskRoom::Answer>(answer);
                     answer_ =
                         room ? AskMembership::Answer{*room} : decode<AskMembership::Answer>(answer);
@@ -34,7 +37,7 @@ void HealthWatch::ask() {
                   },
                   [this] { close(); }});
   }
-  ++unanswered_;
+  if (unanswered_++ == 0) asked_for_ = registered_at_();
   ArchiverHello hello{archiver_.id, AskRoom{}};
   if (goes_by_quorum(format_)) hello.purpose = AskMembership{};
   link_->send(encode(hello));

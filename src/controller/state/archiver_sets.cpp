@@ -92,17 +92,21 @@ std::vector<ArchiverStatus> ArchiverSets::status() const {
   for (const cluster::ArchiverRecord& record : records()) {
     const auto watch = watches_.find({record.id, record.address});
     const auto answer = watch == watches_.end() ? std::nullopt : watch->second.answer();
-    ArchiverStatus& each = status.emplace_back(ArchiverStatus{record});
+    // One that does not answer may be starting on an empty folder.
+    ArchiverStatus& each =
+        status.emplace_back(ArchiverStatus{.record = record, .is_refilling = true});
     if (!answer) continue;
     const archive::AskRoom::Answer& room = answer->room;
     // An answer from before the rise to format 6 names no peers, and says nothing of its hearing.
     const bool predates_format = go_by_quorum() && record.set_size > 1 && answer->peers.empty();
+    const bool may_have_lost_files =
+        watch->second.may_be_of_an_earlier_start() && (predates_format || !answer->peers.empty());
     each = {record,
             true,
             room.health.guests,
             room.health.bytes,
-            room.is_refilling,
-            room.awaits_first_refill,
+            room.is_refilling || may_have_lost_files,
+            room.awaits_first_refill || may_have_lost_files,
             answer->counts && !predates_format,
             answer->unheard};
   }
@@ -236,7 +240,10 @@ void ArchiverSets::tick() {
   std::erase_if(watches_,
                 [&](const auto& watch) { return std::ranges::count(listed, watch.first) == 0; });
   for (const ArchiverAddress& each : listed) {
-    watches_.try_emplace(each, context_.loop, context_.network, each)
+    const auto registered_at = [this, key = cluster::keys::kArchivers + each.id] {
+      return mirror_.get(key).modified;
+    };
+    watches_.try_emplace(each, context_.loop, context_.network, each, registered_at)
         .first->second.set_format(state_.format());
   }
 
