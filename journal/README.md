@@ -153,6 +153,7 @@ The code and every check of it were written and run by models. Where an entry sa
 
 ## Cost and scale
 
+- [Speeds at the limits](speeds-at-the-limits.md): each target for one disk, lost hosts, stalls, overloads and age, with every run.
 - [Speeds that left the manual](speeds-that-left-the-manual.md): older figures for restores, large ledgers and each interface.
 - [A tenth of the fleet, with the defaults](a-tenth-of-the-fleet-with-the-defaults.md)
 - [The whole fleet, with the defaults](the-whole-fleet.md)
