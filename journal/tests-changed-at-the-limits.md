@@ -70,11 +70,11 @@ The work on one disk, stalls, overload and age changed these existing tests. Thr
 
 ## After a restore stopped closing the journal
 
-A restore now closes only its own guest's log. Two suites had used a restore to have the whole journal closed. These had no second reader.
+A restore now closes only its own guest's log. Two suites had used a restore to have the whole journal closed.
 
 | test | change |
 | --- | --- |
-| `CopyInS3` | One case failed every time, and the other passed only by the archiver's closing after a minute. Both now begin with an archiver that closes every second, and go on with the usual one once S3 has followed. Their assertions are unchanged. All 40 runs under stalls of 20 to 300 ms passed. |
+| `CopyInS3` | One case failed every time, and the other passed only by the archiver's closing after a minute. Both now begin with an archiver that closes every second, and go on with the usual one once S3 has followed. Their assertions are unchanged. All 40 runs under stalls of 20 to 300 ms passed. A second reader found them **slightly weaker**: the restart's own check of S3 could hide a running archiver's fault, and the lag is no longer checked at the default interval. `LedgersInS3` is as strict, since its functions only moved. |
 | `RotInTheOnlyArchive` | It is unchanged, and passes. But the ledger's last entries now stay in the journal, so its case of a rotten log may be weaker than it was. |
 
 ## The harder guest of `Fetching`
