@@ -1,6 +1,7 @@
 #include "common/spec/spec.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 #include "common/base/format_rules.h"
@@ -89,11 +90,14 @@ GuestSpec upgraded(const GuestSpec& spec, const Revision& revision, VirtualTime 
   if (next.idempotent_origins != spec.idempotent_origins) next.idempotent_since = {at};
   std::vector<FormerOrigin>& former = next.former_calls.value;
   if (former.size() > kOlderOrigins) former.resize(kOlderOrigins);
+  const std::set<ByteView> kept(next.allowed_calls.begin(), next.allowed_calls.end());
+  const std::vector<std::string>& listed = spec.calls.value.public_only;
+  const std::set<ByteView> public_only(listed.begin(), listed.end());
+  std::vector<FormerOrigin> dropped;
   for (const std::string& origin : spec.allowed_calls) {
-    if (std::ranges::count(next.allowed_calls, origin) == 0)
-      former.insert(former.begin(),
-                    {origin, at, {std::ranges::count(spec.calls.value.public_only, origin) > 0}});
+    if (!kept.contains(origin)) dropped.push_back({origin, at, {public_only.contains(origin)}});
   }
+  former.insert(former.begin(), dropped.rbegin(), dropped.rend());
   return next;
 }
 

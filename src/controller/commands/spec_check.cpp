@@ -1,26 +1,10 @@
 #include "controller/commands/spec_check.h"
 
 #include "cluster/membership/record_checks.h"
-#include "common/base/codec.h"
-#include "common/exchange/siblings.h"
-#include "common/model/caller_identity.h"
-#include "common/spec/replica_memory.h"
 #include "controller/commands/host_name.h"
+#include "controller/state/spec_size.h"
 
 namespace tercet::controller {
-namespace {
-
-// A spec is written five times in one transaction, and during an upgrade it holds three revisions.
-constexpr size_t kMaxSettingsSize = 24 << 10;
-
-// Only what a tenant can make long. What the cluster adds grows with a restore, and must not count.
-size_t size_of_settings(const GuestSpec& spec) {
-  return encode(spec.env, spec.secrets.value, spec.allowed_calls, spec.idempotent_origins.value,
-                spec.calls.value.public_only, spec.data_path, key_headers_of(spec))
-      .size();
-}
-
-}  // namespace
 
 Result<> check_spec(const GuestSpec& spec) {
   TERCET_TRY(cluster::check_name("guest", spec.name));
@@ -35,12 +19,8 @@ Result<> check_spec(const GuestSpec& spec) {
       return fail("--env takes KEY=VALUE, and \"{:.40}\" is not of that form", setting);
     }
   }
-  if (size_of_settings(spec) > kMaxSettingsSize) {
-    return fail(
-        "its settings take more than {} KiB: shorten --env, or give fewer secrets or certificates",
-        kMaxSettingsSize >> 10);
-  }
-  return {};
+  TERCET_TRY(check_size_of_settings(spec));
+  return check_size_of_spec(spec);
 }
 
 }  // namespace tercet::controller

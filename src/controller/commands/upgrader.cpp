@@ -12,6 +12,7 @@
 #include "controller/policy/footprint.h"
 #include "controller/policy/standby_policy.h"
 #include "controller/policy/timings.h"
+#include "controller/state/spec_size.h"
 
 namespace tercet::controller {
 namespace {
@@ -168,7 +169,8 @@ Outcome<GuestRecord> Upgrader::check(const UpgradeOrder& order) const {
   next.upgrade.reset();
   next.first_revision.reset();
   next.retired.clear();
-  if (const Result<> valid = check_spec(next); !valid) {
+  const Result<> valid = check_spec(next).and_then([&] { return check_size_of_spec(spec); });
+  if (!valid) {
     return refuse(Kind::kInvalid, "{}", valid.error().message);
   }
   if (!next.secrets.value.empty() && spec.env_key.value.empty()) {

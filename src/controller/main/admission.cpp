@@ -21,6 +21,7 @@
 #include "controller/main/partner_admission.h"
 #include "controller/recovery/restore_verdict.h"
 #include "controller/state/quotas.h"
+#include "controller/state/spec_size.h"
 #include "guest/replica/state_export.h"
 #include "node/core/credentials.h"
 #include "platform/http/idempotent_origin.h"
@@ -70,6 +71,16 @@ Result<> check_token_is_not_empty(const json::Value& value) {
   const auto* text = token ? std::get_if<std::string>(&token->held) : nullptr;
   if (!text || !text->empty()) return {};
   return fail("caller_token is empty: give a token, or leave it out");
+}
+
+// A restore brings the hashes as text, and anybody can write a backup.
+Result<> check_token_hashes(const GuestSpec& spec) {
+  const auto is_hash = [](ByteView text) {
+    return text.size() == kClosedToCallers.size() &&
+           text.find_first_not_of("0123456789abcdef") == ByteView::npos;
+  };
+  if (std::ranges::all_of(caller_token_hashes(spec), is_hash)) return {};
+  return fail("caller_token_hash must be one or two SHA-256s in hex: give --caller-token instead");
 }
 
 // The members of all `parts` are in one object.
@@ -153,16 +164,14 @@ Outcome<> check_may_unpack(const GuestSpec& spec, const Applicant& applicant) {
 Outcome<> limit_tenants_calls(auto& next, const std::vector<std::string>& allowed_now,
                               const Applicant& applicant) {
   if (!applicant.tenant) return {};
-  for (const std::string& origin : next.allowed_calls) {
-    if (std::ranges::count(allowed_now, origin) != 0) continue;
-    const Result<> allowed =
-        allow_for_tenant(origin, applicant.rules.tenant_calls, next.calls.value);
-    if (!allowed) return refuse(Refusal::Kind::kForbidden, "{}", allowed.error().message);
-  }
+  const Result<> allowed = allow_for_tenant(next.allowed_calls, allowed_now,
+                                            applicant.rules.tenant_calls, next.calls.value);
+  if (!allowed) return refuse(Refusal::Kind::kForbidden, "{}", allowed.error().message);
   return {};
 }
 
 Result<Revision> make_revision(const api::UpgradeRequest& asked, const GuestSpec& guest) {
+  TERCET_TRY(check_size_of_settings({.env = asked.env}));
   Revision next = revision_of(guest);
   const auto name_of = [](std::string_view variable) {
     return variable.substr(0, variable.find('='));
@@ -217,6 +226,7 @@ Result<Revision> make_revision(const api::UpgradeRequest& asked, const GuestSpec
   std::vector<std::string>& idempotent = next.idempotent_origins.value;
   idempotent =
       asked.idempotent_origins.value_or(http::still_allowed(idempotent, next.allowed_calls));
+  TERCET_TRY(check_size_of_settings(revised(guest, next)));
   TERCET_TRY(http::check_idempotent_origins(idempotent, next.allowed_calls));
   return next;
 }
@@ -282,10 +292,11 @@ Result<GuestSpec> make_spec(const api::DeployRequest& asked, const Timing& usual
                     api::kReleaseRules));
   TERCET_TRY(convert(spec.key_lifetime, "the keys' lifetime", asked.key_lifetime_s * 1000));
   TERCET_TRY(change_partners(asked.partners, spec));
+  spec.idempotent_origins = {asked.idempotent_origins};
+  TERCET_TRY(check_size_of_settings(spec));
   TERCET_TRY(http::check_idempotent_origins(asked.idempotent_origins, asked.allowed_calls));
   TERCET_TRY(choose_replicas(spec.asks_for_four_replicas.value, asked.replicas));
   spec.shard = {asked.shard};
-  spec.idempotent_origins = {asked.idempotent_origins};
   if (!asked.caller_token.empty()) {
     const Result<std::string> token = api::clean_token("caller_token", asked.caller_token);
     TERCET_TRY(token);
@@ -336,6 +347,8 @@ Outcome<Deployment> admit(ByteView body, const Applicant& applicant,
   Result<Deployment> deployment = prepare(asked, module, applicant.rules.timing);
   if (!deployment) return refuse(Kind::kInvalid, "{}", deployment.error().message);
   if (asked.caller_token.empty()) deployment->spec.caller_token_hash = provenance.caller_token_hash;
+  if (const Result<> valid = check_token_hashes(deployment->spec); !valid)
+    return refuse(Kind::kInvalid, "{}", valid.error().message);
   if (origin) {
     deployment->file = {applicant.tenant.value_or(provenance.former_tenant), provenance.former_name,
                         provenance.salvaged};

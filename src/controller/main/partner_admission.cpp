@@ -12,6 +12,7 @@
 #include "common/base/codec.h"
 #include "common/exchange/siblings.h"
 #include "controller/main/feed_admission.h"
+#include "controller/state/spec_size.h"
 #include "platform/os/origin_pattern.h"
 #include "platform/partners/tls_bundle.h"
 
@@ -131,6 +132,18 @@ Result<> change_program_secrets(const api::PartnerChanges& asked,
   return {};
 }
 
+// Each certificate is looked for among all the origins. The settings have room for under 100.
+Result<> check_lists_are_short(const api::PartnerChanges& asked, const Revision& next) {
+  constexpr size_t kMostCertificates = 256;
+  TERCET_TRY(check_size_of_settings({.env = next.env, .allowed_calls = next.allowed_calls}));
+  if (std::max({asked.client_certs.size(), asked.call_authorities.size(),
+                asked.unset_client_certs.size(), asked.unset_call_authorities.size()}) >
+      kMostCertificates) {
+    return fail("name at most {} origins for certificates in one command", kMostCertificates);
+  }
+  return {};
+}
+
 // Requires: change_partners() has accepted `name`.
 std::string label_of(SecretKind kind, const std::string& name,
                      const std::vector<std::string>& allowed) {
@@ -164,12 +177,12 @@ Result<> check_unset_are_held(const api::PartnerChanges& asked,
 }
 
 Result<> change_partners(const api::PartnerChanges& asked, Revision& next) {
+  TERCET_TRY(check_lists_are_short(asked, next));
   for (const std::string& origin : next.allowed_calls) TERCET_TRY(check_allowed_call(origin));
   CallSettings& calls = next.calls.value;
   calls.overlap = asked.overlap.value_or(calls.overlap);
-  std::erase_if(calls.public_only, [&](const std::string& origin) {
-    return std::ranges::count(next.allowed_calls, origin) == 0;
-  });
+  const std::set<ByteView> allowed(next.allowed_calls.begin(), next.allowed_calls.end());
+  std::erase_if(calls.public_only, [&](ByteView origin) { return !allowed.contains(origin); });
   calls.open_calls = asked.open_calls.value_or(calls.open_calls);
   TERCET_TRY(calls.check());
   if (const std::optional<double> seconds = asked.reply_timeout_s) {
@@ -196,20 +209,27 @@ Result<> change_partners(const api::PartnerChanges& asked, GuestSpec& spec) {
   return {};
 }
 
-Result<> allow_for_tenant(const std::string& origin, const std::vector<std::string>& rules,
-                          CallSettings& calls) {
-  if (sibling_in(origin)) return {};
-  const net::OriginPattern wanted = net::OriginPattern::parse(origin).value();
-  bool is_in_a_class = false;
+Result<> allow_for_tenant(const std::vector<std::string>& origins,
+                          const std::vector<std::string>& granted,
+                          const std::vector<std::string>& rules, CallSettings& calls) {
+  std::vector<net::OriginPattern> classes;
   for (const std::string& text : rules) {
-    const Result<net::OriginPattern> rule = net::OriginPattern::parse(text);
-    if (!rule || !rule->covers(wanted)) continue;
-    if (!rule->has_any_host) return {};
-    is_in_a_class = true;
+    if (auto rule = net::OriginPattern::parse(text)) classes.push_back(std::move(*rule));
   }
-  if (!is_in_a_class)
-    return fail("the operator must first allow calls to {}, with --tenant-call", origin);
-  if (std::ranges::count(calls.public_only, origin) == 0) calls.public_only.push_back(origin);
+  const std::set<ByteView> settled(granted.begin(), granted.end());
+  std::set<std::string> public_only(calls.public_only.begin(), calls.public_only.end());
+  for (const std::string& origin : origins) {
+    if (settled.contains(origin) || sibling_in(origin)) continue;
+    const net::OriginPattern wanted = net::OriginPattern::parse(origin).value();
+    bool is_named = false, is_in_a_class = false;
+    for (const net::OriginPattern& rule : classes) {
+      if (rule.covers(wanted)) (rule.has_any_host ? is_in_a_class : is_named) = true;
+    }
+    if (is_named) continue;
+    if (!is_in_a_class)
+      return fail("the operator must first allow calls to {}, with --tenant-call", origin);
+    if (public_only.insert(origin).second) calls.public_only.push_back(origin);
+  }
   return {};
 }
 

@@ -14,6 +14,7 @@
 #include "controller/policy/standby_policy.h"
 #include "controller/policy/timings.h"
 #include "controller/state/seal.h"
+#include "controller/state/spec_size.h"
 
 namespace tercet::controller {
 namespace {
@@ -587,6 +588,7 @@ void ClusterState::rewrite(Guest& guest, GuestRecord record) {
 
 // A spec is written only where it is new: see spec_named().
 void ClusterState::write(const GuestRecord* before, GuestRecord* after) {
+  if (after) trim_to_size(after->spec);
   const GuestSpec& spec = (after ? after : before)->spec;
   const std::optional<Bytes> stored = after ? std::optional(stored_spec(spec)) : std::nullopt;
   // A spec's stored form can also change by itself, when a new leader is given the guest's key.

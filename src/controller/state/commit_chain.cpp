@@ -17,6 +17,8 @@ using namespace cluster;
 constexpr size_t kMaxWrites = 511;
 constexpr size_t kMaxConditions = 63;
 constexpr size_t kMaxBytes = 768 << 10;
+// One step may be larger than that. etcd takes 1.5 MiB, with its own framing.
+constexpr size_t kMaxBytesOfOneStep = 1500 << 10;
 
 size_t size_of(const std::vector<Store::Write>& writes) {
   size_t size = 0;
@@ -151,8 +153,13 @@ void CommitChain::send_next() {
 void CommitChain::send() {
   context_.store.commit(*in_flight_, lifetime_.guard([this](const Result<Store::Outcome>& outcome) {
     last_error_ = outcome ? "" : outcome.error().message;
-    // etcd will never take it. The next leader starts from what is there.
-    if (!outcome && in_flight_->writes.size() > kMaxWrites + 1) return handler_.on_deposed();
+    const std::vector<Store::Write>& writes = in_flight_->writes;
+    if (!outcome && (writes.size() > kMaxWrites + 1 || size_of(writes) > kMaxBytesOfOneStep)) {
+      // The next leader starts from what is there.
+      context_.log(fmt::format("etcd will never take a transaction of {} writes and {} bytes{}",
+                               writes.size(), size_of(writes), why_not()));
+      return handler_.on_deposed();
+    }
     if (!outcome) return retry_->set(context_.loop.now() + timings::kEtcdRetry);
     outcome->committed ? finish(outcome->revision) : inquire();
   }));

@@ -149,6 +149,14 @@ void FakeStore::list(const std::string& prefix, std::function<void(Result<Listin
 }
 
 void FakeStore::commit(Transaction transaction, std::function<void(Result<Outcome>)> done) {
+  constexpr size_t kLargestRequest = 1536 << 10;
+  size_t bytes = 0;
+  for (const auto& [key, value] : transaction.writes)
+    bytes += key.size() + (value ? value->size() : 0);
+  if (bytes > kLargestRequest) {
+    loop_.after(1ms, [done = std::move(done)] { done(fail("etcdserver: request is too large")); });
+    return;
+  }
   call<Outcome>(
       [&etcd = etcd_, transaction = std::move(transaction)] { return etcd.commit(transaction); },
       std::move(done));
