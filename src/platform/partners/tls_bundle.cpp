@@ -71,6 +71,8 @@ Result<> add_key(TlsBundle& bundle, const PrivateKey& key) {
   return {};
 }
 
+Result<> refuse_key() { return fail("its private key is damaged, or is not one for TLS"); }
+
 Result<> refuse_encrypted(const std::optional<Bytes>& password) {
   return password ? fail("the password does not open it")
                   : fail("it is encrypted: give its password with --client-key-password-file");
@@ -116,16 +118,46 @@ int give_password(char* into, int room, int, void* password) {
   return text ? static_cast<int>(text->copy(into, room)) : -1;
 }
 
+// To read a key of DSA or Diffie-Hellman, OpenSSL computes its public half, in a time that grows
+// with the cube of its size: many minutes for 35 kB. Their honest secrets have at most 256 bits.
+Result<> check_key_is_cheap(ByteView pem) {
+  constexpr size_t kRoomForWrapping = 512;  // Attributes, and the parameters of encryption.
+  constexpr int kLongestExponent = 128;
+  char *name = nullptr, *headers = nullptr;
+  uint8_t* data = nullptr;
+  long size = 0;
+  if (PEM_read_bio(reader_of(pem).get(), &name, &headers, &data, &size) != 1) return refuse_key();
+  const Bytes der(reinterpret_cast<const char*>(data), size);
+  OPENSSL_free(name);
+  OPENSSL_free(headers);
+  OPENSSL_clear_free(data, size);
+  if (der.size() > kLongestKey + kRoomForWrapping)
+    return fail("its key has more than {} bits", kMostKeyBits);
+
+  const auto info =
+      from_der<Owned<PKCS8_PRIV_KEY_INFO, PKCS8_PRIV_KEY_INFO_free>>(der, d2i_PKCS8_PRIV_KEY_INFO);
+  const ASN1_OBJECT* algorithm = nullptr;
+  const uint8_t* secret = nullptr;
+  int secret_size = 0;
+  if (!info || PKCS8_pkey_get0(&algorithm, &secret, &secret_size, nullptr, info.get()) != 1)
+    return {};
+  const int kind = OBJ_obj2nid(algorithm);
+  const bool is_cheap = kind == NID_rsaEncryption || kind == NID_rsassaPss ||
+                        kind == NID_X9_62_id_ecPublicKey || secret_size <= kLongestExponent;
+  return is_cheap ? Result<>() : refuse_key();
+}
+
 Result<> add_block(TlsBundle& bundle, ByteView label, ByteView body,
                    std::optional<Bytes> password) {
   const Bytes pem = tidy_pem(label, body);
   const MemoryBio reader = reader_of(pem);
   if (label.ends_with("PRIVATE KEY")) {
+    TERCET_TRY(check_key_is_cheap(pem));
     const PrivateKey key(PEM_read_bio_PrivateKey(reader.get(), nullptr, give_password, &password));
     if (key) return add_key(bundle, key);
     if (label.starts_with("ENCRYPTED") || pem.find("DEK-Info:") != Bytes::npos)
       return refuse_encrypted(password);
-    return fail("its private key is damaged, or is not one for TLS");
+    return refuse_key();
   }
   if (label == "PKCS7")
     return add_pkcs7(bundle,
