@@ -64,12 +64,15 @@ struct Client::Parts {
       options.tls = net::Tls::for_client({}).value_or(nullptr);
     }
     OriginPool::Dial dial = [&loop = loop, origin, protocol, tls = options.tls,
-                             priority = options.priority, own_dial = options.dial] {
+                             priority = options.priority, own_dial = options.dial,
+                             offload = options.offload_handshake] {
       if (!origin) return net::failed_stream(loop, origin.error());
       if (origin->secure && !tls) return net::failed_stream(loop, {"cannot set up TLS"});
       auto plain = own_dial ? own_dial(*origin) : net::dial(loop, origin->server, priority);
       if (!origin->secure) return plain;
-      return net::secure_as_client(loop, std::move(plain), *tls, origin->server.host, protocol);
+      return net::secure_as_client(
+          loop, std::move(plain), *tls, origin->server.host, protocol, {},
+          offload ? std::bind_front(offload, *origin) : net::OffloadStep());
     };
     if (options.party) {
       dial = [dial, party = *options.party] {

@@ -62,6 +62,8 @@ class Client {
     size_t* connection_count = nullptr;
     // If not null, it makes each connection, below any TLS.
     std::function<std::unique_ptr<net::Stream>(const net::Origin&)> dial;
+    // If not null, it runs the steps of TLS handshakes, which then cannot hold up a node's links.
+    std::function<void(const net::Origin&, Task work, Task done)> offload_handshake;
   };
 
   // The response's views last only for the call. After an error the outcome is unknown.
