@@ -39,7 +39,7 @@ RealCaller::RealCaller(Fleet& fleet, Machine& machine)
 void RealCaller::place(const GuestSpec& spec, uint64_t number, const Call& call,
                        gateway::CallHandler handler) {
   Bytes headers(call.request.headers);
-  front::add_call_keys(spec, call, headers);
+  front::add_call_keys(front::AllowedOrigins(spec), call, headers);
   calls_by_key_[Bytes(http::find_header(headers, "idempotency-key").value())] = {spec.id, number};
   caller_.place(spec, number, call, std::move(handler));
 }

@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kMaxStatusCallers = 256;
 constexpr Duration kGatewayTimeout = 2s;
+constexpr uint32_t kRelayedMibPerSecond = 16;
 
 std::string describe(const FilePurpose& purpose) {
   constexpr size_t kLongestPathShown = 128;
@@ -36,7 +37,7 @@ QueryVerbs::QueryVerbs(ManagementApi& api, const Timing& usual) : api_(api), usu
     if (may_read_history(call)) history_.send_page(call);
   });
   api.serve(verbs::kGuest, [this](auto& call) { call.done(api_.find_guest(call)); });
-  api.serve(verbs::kLogs, [this](auto& call) { relay(call, "logs"); });
+  api.serve(verbs::kLogs, [this](auto& call) { relay_long(call, "logs"); });
   api.serve(verbs::kUsage, [this](auto& call) { relay(call, "usage"); });
   api.serve(verbs::kGuestMetrics, [this](auto& call) { relay(call, "metrics"); });
   api.serve(verbs::kGuestTargets, [this](auto& call) {
@@ -53,7 +54,7 @@ QueryVerbs::QueryVerbs(ManagementApi& api, const Timing& usual) : api_(api), usu
     record(exchange, "files", describe(*purpose),
            [this, exchange] { relay(exchange, "file-ticket"); });
   });
-  api.serve(verbs::kHeldCalls, [this](auto& call) { relay(call, "calls"); });
+  api.serve(verbs::kHeldCalls, [this](auto& call) { relay_long(call, "calls"); });
   api.serve(verbs::kDecideCall, [this](auto& call) { decide_call(call, call.request); });
   api.serve(verbs::kDecisions, [this](auto& call) { relay(call, "decisions"); });
   api.serve(verbs::kDeadlines, [this](auto& call) { relay(call, "deadlines"); });
@@ -158,6 +159,18 @@ void QueryVerbs::record(const node::Exchange& exchange, const char* verb, const 
   controller_.note({verb, exchange.name, guest->spec.tenant, detail}, go_on, exchange.by);
 }
 
+QueryVerbs::Asker& QueryVerbs::asker_of(const node::Exchange& exchange) {
+  return askers_.try_emplace(exchange.tenant, node_, exchange.tenant ? 2 : 4).first->second;
+}
+
+void QueryVerbs::relay_long(const node::Exchange& exchange, const char* topic) {
+  const RealTime now = node_.loop().now();
+  if (exchange.tenant &&
+      asker_of(exchange).answers.turn_of(0, kRelayedMibPerSecond, now) > now + 1s)
+    return exchange.refuse_for_now("you have read too much of late: try again");
+  relay(exchange, topic);
+}
+
 void QueryVerbs::relay(const node::Exchange& exchange, const char* topic, ByteView posted,
                        const Task& instead) {
   const Outcome<GuestStatus> guest = api_.find_sound_guest(exchange);
@@ -167,17 +180,20 @@ void QueryVerbs::relay(const node::Exchange& exchange, const char* topic, ByteVi
   const Bytes headers = node_.headers_for(gateway.node);
   const std::string url =
       fmt::format("{}/v1/hosted/{}/{}{}", gateway.url, guest->spec.id, topic, exchange.query);
-  gateways_.send({posted.empty() ? "GET" : "POST", url, headers, posted}, kGatewayTimeout,
-                 [exchange, instead](const Result<Response>& got) {
-                   if (got && got->status == 200 && instead) return instead();
-                   if (got && got->status == 200)
-                     return exchange.reply_bytes(
-                         http::find_header(got->headers, "Content-Type").value_or(""), got->body);
-                   if (got && (got->status == 400 || got->status == 409))
-                     return exchange.responder.send(
-                         {got->status, "Content-Type: application/problem+json\r\n", got->body});
-                   exchange.refuse_for_now("the guest's gateway does not answer for it: try again");
-                 });
+  Asker& asker = asker_of(exchange);
+  asker.gateways.send(
+      {posted.empty() ? "GET" : "POST", url, headers, posted}, kGatewayTimeout,
+      [this, &asker, exchange, instead](const Result<Response>& got) {
+        if (got) asker.answers.take(got->body.size(), kRelayedMibPerSecond, node_.loop().now());
+        if (got && got->status == 200 && instead) return instead();
+        if (got && got->status == 200)
+          return exchange.reply_bytes(http::find_header(got->headers, "Content-Type").value_or(""),
+                                      got->body);
+        if (got && (got->status == 400 || got->status == 409))
+          return exchange.responder.send(
+              {got->status, "Content-Type: application/problem+json\r\n", got->body});
+        exchange.refuse_for_now("the guest's gateway does not answer for it: try again");
+      });
 }
 
 }  // namespace tercet::controller

@@ -1,8 +1,10 @@
 // The verbs that change nothing: the status, the history, and what a gateway knows of a guest.
 #pragma once
 
+#include <map>
 #include <vector>
 
+#include "common/base/byte_allowance.h"
 #include "controller/main/history_reader.h"
 #include "controller/main/management_api.h"
 #include "platform/http/client.h"
@@ -15,6 +17,20 @@ class QueryVerbs {
   QueryVerbs(ManagementApi& api, const Timing& usual);
 
  private:
+  // A tenant chooses how long its guest's log is, and how slow its list of calls. So it has its own
+  // connections to the gateways, and an allowance for the bytes that this loop passes on.
+  struct Asker {
+    Asker(node::Node& node, size_t connections)
+        : gateways(node.loop(),
+                   {.tls = node.client_tls(), .connections = connections, .waiting = 256}) {}
+
+    http::Client gateways;
+    ByteAllowance<RealTime> answers;
+  };
+
+  Asker& asker_of(const node::Exchange& exchange);
+  // As relay(), unless its tenant has read too much of late.
+  void relay_long(const node::Exchange& exchange, const char* topic);
   void status(const node::Exchange& exchange);
   void print_status();
   // If not, it has said so.
@@ -31,8 +47,7 @@ class QueryVerbs {
   node::Node& node_ = api_.node();
   Controller& controller_ = api_.controller();
   const Timing usual_;
-  http::Client gateways_{node_.loop(),
-                         {.tls = node_.client_tls(), .connections = 4, .waiting = 256}};
+  std::map<std::optional<std::string>, Asker> askers_;  // By tenant.
   HistoryReader history_{node_.context()};
   std::vector<node::Exchange> status_callers_;
   bool printing_status_ = false;

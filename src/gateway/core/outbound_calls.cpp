@@ -75,15 +75,7 @@ void OutboundCalls::place(uint64_t number, ByteView encoded_call,
   if (!options_.place_call) return handler.on_end({.body = "this gateway makes no outbound calls"});
   if (!inherited && (!backlog_.empty() || must_wait()))
     return backlog_.push_back({number, Bytes(encoded_call), backlog_clock_});
-  if (!inherited || spec_.former_calls.value.empty())
-    return options_.place_call(spec_, number, *call, std::move(handler));
-  GuestSpec as_it_was = spec_;
-  for (const FormerOrigin& former : spec_.former_calls.value) {
-    if (*inherited >= former.until) continue;
-    as_it_was.allowed_calls.push_back(former.origin);
-    if (former.is_public_only.value) as_it_was.calls.value.public_only.push_back(former.origin);
-  }
-  options_.place_call(as_it_was, number, *call, std::move(handler));
+  options_.place_call(spec_, number, *call, std::move(handler));
 }
 
 void OutboundCalls::place_backlog(RealTime now, bool takes_results) {

@@ -23,17 +23,6 @@ bool is_idempotent(ByteView method) {
   return is_safe_method(method) || method == "PUT" || method == "DELETE";
 }
 
-// Empty unless the call's origin is declared to honour keys.
-std::optional<ByteView> declared_key_header(const GuestSpec& spec, const Request& call) {
-  if (spec.idempotent_origins.value.empty()) return std::nullopt;
-  const Result<net::Origin> origin = net::parse_origin(net::split_url(call.target).origin);
-  for (const std::string& text : spec.idempotent_origins.value) {
-    const Result<IdempotentOrigin> declared = IdempotentOrigin::parse(text);
-    if (declared && origin == declared->origin) return declared->header;
-  }
-  return std::nullopt;
-}
-
 // Servers that have a header of their own often take nothing but a UUID.
 Bytes as_uuid(const Digest& key) {
   return fmt::format("{:08x}-{:04x}-4{:03x}-8{:03x}-{:012x}", key.high >> 32,
@@ -57,15 +46,17 @@ bool has_own_key(const Request& call) {
   return http::find_header(call.headers, IdempotentOrigin::kUsualHeader).has_value();
 }
 
-bool may_send_again(const GuestSpec& spec, const Request& call, VirtualTime made) {
+bool may_send_again(const GuestSpec& spec, const AllowedOrigins& origins, const Request& call,
+                    VirtualTime made) {
   if (is_idempotent(call.method)) return true;
   return made >= spec.idempotent_since.value &&
-         (has_own_key(call) || declared_key_header(spec, call));
+         (has_own_key(call) || origins.key_header_for(call.target));
 }
 
-Duration repeat_window(const GuestSpec& spec, const Request& call, VirtualTime made) {
+Duration repeat_window(const GuestSpec& spec, const AllowedOrigins& origins, const Request& call,
+                       VirtualTime made) {
   if (is_safe_method(call.method)) return Duration::max();
-  return may_send_again(spec, call, made) ? kOldestReplayedCall + kLatestResending : 0ns;
+  return may_send_again(spec, origins, call, made) ? kOldestReplayedCall + kLatestResending : 0ns;
 }
 
 // Its replicas know best what they have forgotten. A key that Tercet made shows its own age.
@@ -74,12 +65,12 @@ Duration repeat_window(const Request& call, const GuestSpec& sibling) {
   return judges_age ? Duration::max() : surely_remembered_for(sibling.key_lifetime);
 }
 
-void add_call_keys(const GuestSpec& spec, const Call& call, Bytes& headers) {
+void add_call_keys(const AllowedOrigins& origins, const Call& call, Bytes& headers) {
   const auto own = http::find_header(call.request.headers, IdempotentOrigin::kUsualHeader);
   if (!http::find_header(headers, IdempotentOrigin::kUsualHeader)) {
     http::append_header(headers, IdempotentOrigin::kUsualHeader, quoted_call_key(call.key));
   }
-  const std::optional<ByteView> declared = declared_key_header(spec, call.request);
+  const std::optional<ByteView> declared = origins.key_header_for(call.request.target);
   if (declared && !http::find_header(headers, *declared))
     http::append_header(headers, *declared, own ? Bytes(*own) : as_uuid(call.key));
 }

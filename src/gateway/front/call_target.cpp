@@ -5,12 +5,33 @@
 #include "common/base/format_rules.h"
 #include "common/exchange/retry_rules.h"
 #include "common/exchange/siblings.h"
+#include "common/exchange/untrusted_url.h"
 #include "platform/http/headers.h"
-#include "platform/os/origin_pattern.h"
 
 namespace tercet::front {
+namespace {
 
-Result<CallTarget> target_of(const GuestSpec& spec, const Request& call) {
+// The program's own header overrules that of its replicas, and "true" overrules all.
+bool has_untrusted_url(const Request& call, const AllowedOrigins& origins) {
+  bool is_webhook = false, is_vouched_for = false;
+  ByteView rest = call.headers;
+  while (const auto header = http::take_header(rest)) {
+    if (!header->is(kUntrustedUrlHeader)) continue;
+    if (header->value == kUntrustedIfAnyClass) {
+      is_webhook = true;
+    } else if (http::lists_token(header->value, "false")) {
+      is_vouched_for = true;
+    } else {
+      return true;
+    }
+  }
+  return is_webhook && !is_vouched_for && origins.has_a_class();
+}
+
+}  // namespace
+
+Result<CallTarget> target_of(const GuestSpec& spec, const AllowedOrigins& origins,
+                             const Request& call, std::optional<VirtualTime> inherited) {
   const bool printable =
       std::ranges::all_of(call.target, [](char letter) { return letter > ' ' && letter <= '~'; });
   if (!printable || !http::is_token(call.method) || call.method == "CONNECT")
@@ -26,26 +47,24 @@ Result<CallTarget> target_of(const GuestSpec& spec, const Request& call) {
   if (sibling != sibling_in(call.target))
     return fail("another guest is called at http://NAME.tercet");
 
-  CallTarget target{.url = name, .path = {.tenant = spec.tenant, .is_public_only = true}};
-  bool is_allowed = false;
-  for (const std::string& allowed : spec.allowed_calls) {
-    const ByteView spelling = net::split_url(allowed).origin;
-    const auto pattern = net::OriginPattern::parse(spelling);
-    // A merchant's URL, which "http://*" allows, must not reach the tenant's own guests.
-    if (!pattern || !pattern->covers(*origin) || (sibling && !sibling_in(spelling))) continue;
-    is_allowed = true;
-    if (pattern->has_any_host) continue;
-    if (!pattern->has_any_port) target.url = spelling;
-    target.path.is_public_only &= std::ranges::count(spec.calls.value.public_only, allowed) > 0;
-  }
-  if (!is_allowed)
+  const auto leave = origins.leave_for(*origin, sibling.has_value(), inherited);
+  if (!leave)
     return fail("this guest was not deployed with leave to call {}", origin->server.address());
+  CallTarget target{.url = leave->spelling.empty() ? name : leave->spelling,
+                    .path = {.tenant = spec.tenant, .is_public_only = leave->is_public_only}};
 
   const auto secret = [&](GuestSecret::Kind kind) {
     const GuestSecret* found = find_secret(spec.secrets.value, kind, name);
     return found ? ByteView(found->value) : ByteView();
   };
   target.path.client_certificate = secret(GuestSecret::Kind::kClientCertificate);
+  if ((sibling || !target.path.client_certificate.empty()) && has_untrusted_url(call, origins)) {
+    return fail(
+        "a stranger may have chosen this URL, and it would be shown {}. If it is the program's "
+        "own, "
+        "add the header Tercet-Untrusted-Url: false",
+        sibling ? "Tercet-Caller" : "the client certificate");
+  }
   target.path.authorities = secret(GuestSecret::Kind::kCallAuthority);
   target.path.is_http2 = has_true_header(call.headers, kHttp2Header);
   target.url += url.target;

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "common/spec/spec.h"
+#include "gateway/front/allowed_origins.h"
 #include "gateway/front/call_transport.h"
 
 namespace tercet::front {
@@ -19,6 +20,8 @@ struct CallTarget {
   CallTransport::Path path;            // Its views are into the spec.
 };
 
-Result<CallTarget> target_of(const GuestSpec& spec, const Request& call);
+// `origins` are those of `spec`, and `inherited` is as in a CallHandler.
+Result<CallTarget> target_of(const GuestSpec& spec, const AllowedOrigins& origins,
+                             const Request& call, std::optional<VirtualTime> inherited = {});
 
 }  // namespace tercet::front

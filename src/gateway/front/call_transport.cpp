@@ -5,6 +5,7 @@
 #include "common/base/codec.h"
 #include "common/exchange/large_body.h"
 #include "platform/http/http2_pool.h"
+#include "platform/loop/fair_pool.h"
 #include "platform/loop/poller.h"
 #include "platform/partners/public_address.h"
 #include "platform/partners/tls_bundle.h"
@@ -31,6 +32,10 @@ class HttpTransport final : public CallTransport {
     if (!found.client) found.client = std::make_shared<http::Client>(loop_, options_for(path));
     found.last_used = loop_.now();
     return std::bind_front(&HttpTransport::send, this, found.client);
+  }
+
+  void offload(ByteView tenant, ByteView partner, Task work, Task done) override {
+    pool_.submit(std::string(tenant), std::string(partner), std::move(work), std::move(done));
   }
 
   // The rest is for unused connections, so that closing them all is rare.
@@ -101,9 +106,14 @@ class HttpTransport final : public CallTransport {
             .protocol = path.is_http2 ? &http::kHttp2 : nullptr,
             .party = party,
             .connection_count = &connections_,
-            .dial = [this, tls, resolve](const net::Origin& origin) {
-              return tls ? dial(origin, resolve) : net::failed_stream(loop_, tls.error());
-            }};
+            .dial =
+                [this, tls, resolve](const net::Origin& origin) {
+                  return tls ? dial(origin, resolve) : net::failed_stream(loop_, tls.error());
+                },
+            .offload_handshake =
+                [this, tenant](const net::Origin& origin, Task work, Task done) {
+                  pool_.submit(tenant, origin.text(), std::move(work), std::move(done));
+                }};
   }
 
   Result<std::shared_ptr<net::Tls>> tls_for(const Path& path) const {
@@ -141,6 +151,7 @@ class HttpTransport final : public CallTransport {
 
   net::EventLoop& loop_;
   HttpTransportOptions options_;
+  net::FairPool pool_{loop_};
   net::PublicResolver public_resolver_;
   const size_t own_connections_ = std::min(http::descriptors_for_calls(), kMostConnections);
   const size_t clients_connections_ = http::descriptors_for_clients();

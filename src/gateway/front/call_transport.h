@@ -35,13 +35,17 @@ class CallTransport {
       std::function<void(const Request&, Duration timeout, http::Client::Done,
                          http::Client::OnLarge, http::Client::Reuse, http::Client::MoreTime)>;
 
-  explicit CallTransport(Loop& loop) : clock_(loop) {}
+  explicit CallTransport(Loop& loop) : own_loop_(loop), clock_(loop) {}
   virtual ~CallTransport() = default;
 
   static std::unique_ptr<CallTransport> over_http(net::EventLoop& loop,
                                                   HttpTransportOptions options);
 
   virtual Send sender_for(const Path& path) = 0;
+  // For work whose cost that tenant or its partner chooses. See net::FairPool.
+  virtual void offload(ByteView /*tenant*/, ByteView /*partner*/, Task work, Task done) {
+    own_loop_.offload(Lane::kBulk, std::move(work), std::move(done));
+  }
   // These four are for CallTurns.
   virtual size_t places() const = 0;
   virtual bool has_time_to_spare() const = 0;
@@ -52,6 +56,7 @@ class CallTransport {
   RunningClock& clock() { return clock_; }
 
  private:
+  Loop& own_loop_;
   RunningClock clock_;
 };
 

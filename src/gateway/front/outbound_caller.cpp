@@ -7,7 +7,9 @@
 #include "common/base/probe.h"
 #include "common/exchange/cut_response.h"
 #include "common/exchange/unsent_call.h"
+#include "common/exchange/untrusted_url.h"
 #include "common/runtime/lifetime.h"
+#include "common/runtime/offload.h"
 #include "gateway/front/call_history.h"
 #include "gateway/front/call_repeats.h"
 #include "gateway/front/call_target.h"
@@ -29,13 +31,15 @@ constexpr Duration kLongestSilence = 8s;
 constexpr Duration kLeastInquiry = 250ms;
 // A sending with less time than this would turn a refusal into a timeout.
 constexpr Duration kLeastTime = 250ms;
+// A response that has come just in time is not lost over its coding.
+constexpr Duration kLeastTimeToUnpack = 5s;
 
 constexpr ByteView kTooLateToRepeat =
     "the outcome is unknown: the call may have been sent before, too long ago to be repeated";
 
 // A guest's own Host could reach another site behind an allowed address.
 bool is_ours_to_say(const http::Header& header) {
-  return header.is("host") || header.is(kHttp2Header);
+  return header.is("host") || header.is(kHttp2Header) || header.is(kUntrustedUrlHeader);
 }
 
 // Host is spelt as in the call's URL, since a guest may have signed it. Firewalls refuse a request
@@ -58,22 +62,24 @@ bool names_a_coding(const http::Header& header) { return header.is("content-enco
 
 }  // namespace
 
-// One call in one epoch. It always awaits exactly one thing: its timer, its turn, or a response.
+// One call in one epoch. It always awaits exactly one thing: its timer, its turn, a response, or
+// the unpacking of that.
 // It destroys itself in end() or drop(), so nothing may follow those.
 class OutboundCaller::PlacedCall {
  public:
-  PlacedCall(OutboundCaller& caller, const GuestSpec& spec, uint64_t number, const Call& call,
-             gateway::CallHandler handler)
+  PlacedCall(OutboundCaller& caller, const GuestSpec& spec, const AllowedOrigins& origins,
+             uint64_t number, const Call& call, gateway::CallHandler handler)
       : caller_(caller),
         clock_(caller.transport_->clock()),
         id_{spec.id, number, checksum(encode(call))},
         handler_(std::move(handler)),
         timeout_(std::clamp<Duration>(call.timeout - handler_.time_used, 0ns, kLongestTimeout)),
         has_own_key_(has_own_key(call.request)),
-        repeat_window_(repeat_window(spec, call.request, handler_.inherited.value_or(kNever))) {}
+        repeat_window_(
+            repeat_window(spec, origins, call.request, handler_.inherited.value_or(kNever))) {}
 
-  void start(std::list<PlacedCall>::iterator place, const GuestSpec& spec, const Call& call,
-             const Result<CallTarget>& target) {
+  void start(std::list<PlacedCall>::iterator place, const GuestSpec& spec,
+             const AllowedOrigins& origins, const Call& call, const Result<CallTarget>& target) {
     place_ = place;
     if (!target) {
       const ByteView doubt =
@@ -85,10 +91,11 @@ class OutboundCaller::PlacedCall {
       });
     }
     Bytes headers = headers_to_send(call.request);
-    add_call_keys(spec, call, headers);
+    add_call_keys(origins, call, headers);
     encoded_ = encode(Request{call.request.method, target->url, headers, call.request.body});
     request_ = decode<Request>(encoded_).value();
     send_ = caller_.transport_->sender_for(target->path);
+    tenant_ = spec.tenant;
 
     if (has_epoch_ended()) return drop();
     // In a continuation's first epoch, no gateway has heard of this guest.
@@ -100,6 +107,8 @@ class OutboundCaller::PlacedCall {
   }
 
  private:
+  using Unpacked = tl::expected<Bytes, http::CodingFault>;
+
   // One round of questions.
   struct Inquiry {
     CallHistory history;
@@ -286,8 +295,9 @@ class OutboundCaller::PlacedCall {
   }
 
   void take_response(const Result<Response>& response) {
-    caller_.turns_.end_with_result(id_.guest, handler_.record.get());
+    keeps_turn_ = true;
     if (!response) {
+      end_turn();
       const ByteView why = response.error().message;
       if (why != http::Client::kClosedOnReuse || !may_repeat()) return end({.body = why});
       // At once the first time, but a server that drops every request must not be flooded.
@@ -297,9 +307,16 @@ class OutboundCaller::PlacedCall {
     const RepeatVerdict verdict =
         is_repeat_ ? judge_repeat(request_.method, *response) : RepeatVerdict::kOutcome;
     if (verdict == RepeatVerdict::kOutcome) return take_outcome(*response, has_room_);
+    end_turn();
     refusal_ = response->status;
     if (verdict == RepeatVerdict::kUnknown) return end_in_doubt();
     repeat_later(retry_after(response->headers, caller_.loop_.wall_time()));
+  }
+
+  // A call keeps its turn while its response waits to be unpacked, which bounds those.
+  void end_turn() {
+    if (std::exchange(keeps_turn_, false))
+      caller_.turns_.end_with_result(id_.guest, handler_.record.get());
   }
 
   void repeat_later(Duration at_least) {
@@ -323,12 +340,37 @@ class OutboundCaller::PlacedCall {
     const Response outcome{response.status, headers, response.body};
     const bool is_coded = !outcome.body.empty() && http::find_header(headers, "content-encoding") &&
                           !http::find_header(request_.headers, "accept-encoding");
-    is_coded ? decompress(outcome, has_room) : end(outcome);
+    if (!is_coded) return end(outcome);
+    coded_ = std::make_shared<const Bytes>(encode(outcome));
+    decompress(has_room);
   }
 
-  void decompress(const Response& coded, bool has_room) {
-    const auto body = http::decode_content(coded.headers, coded.body,
-                                           has_room ? kMaxBody : http::Client::kLargeResponse);
+  // Its server chooses what that costs: a few kilobytes can take a second.
+  void decompress(bool has_room) {
+    const size_t most = has_room ? kMaxBody : http::Client::kLargeResponse;
+    Job job = make_job(
+        [weak = std::weak_ptr(coded_), most]() -> Unpacked {
+          const std::shared_ptr<const Bytes> kept = weak.lock();
+          if (!kept) return {};
+          const Response coded = decode<Response>(*kept).value();
+          return http::decode_content(coded.headers, coded.body, most);
+        },
+        lifetime_.guard([this, has_room](const Unpacked& body) { take_unpacked(body, has_room); }));
+    caller_.transport_->offload(tenant_, net::split_url(request_.target).origin,
+                                std::move(job.work), std::move(job.done));
+    give_up_unpacking_at(elapsed() + std::max(time_left(), kLeastTimeToUnpack));
+  }
+
+  void give_up_unpacking_at(Duration age) {
+    after(age - elapsed(), [this, age] {
+      if (elapsed() < age) return give_up_unpacking_at(age);
+      end(cut_response(decode<Response>(*coded_).value().status,
+                       "bad response: Its server's compressed bodies take too long to unpack"));
+    });
+  }
+
+  void take_unpacked(const Unpacked& body, bool has_room) {
+    const Response coded = decode<Response>(*coded_).value();
     if (body) {
       Bytes headers;
       http::append_end_to_end(headers, coded.headers, names_a_coding);
@@ -339,11 +381,9 @@ class OutboundCaller::PlacedCall {
       return end(cut_response(coded.status, "bad response: Its compressed body is damaged"));
     if (has_room) return end(cut_response(coded.status, "bad response: The body is too long"));
     // A kilobyte may unpack to a mebibyte, so it waits for room as a large response does.
+    end_turn();
     drop_if_unclaimed();
-    ask_for_room(kMaxBody, lifetime_.guard([this, kept = encode(coded)] {
-      caller_.loop_.defer(
-          lifetime_.guard([this, kept] { decompress(decode<Response>(kept).value(), true); }));
-    }));
+    ask_for_room(kMaxBody, lifetime_.guard([this] { decompress(/*has_room=*/true); }));
   }
 
   // An epoch that has ended makes room only as its successor takes results, and may have none.
@@ -360,13 +400,14 @@ class OutboundCaller::PlacedCall {
   }
 
   void end(const Response& result) {
+    end_turn();
     handler_.on_end(is_repeat_ ? in_doubt(result) : result);
     caller_.calls_.erase(place_);
   }
 
   // The guest's next gateway goes on with it.
   void drop() {
-    TERCET_CHECK(has_epoch_ended());
+    TERCET_CHECK(has_epoch_ended() && !keeps_turn_);
     if (sendings_ > 0) handler_.record->forget(id_.number);
     caller_.calls_.erase(place_);
   }
@@ -381,8 +422,10 @@ class OutboundCaller::PlacedCall {
   const Duration repeat_window_;
   std::list<PlacedCall>::iterator place_;
   CallTransport::Send send_;
+  std::string tenant_;
   Bytes encoded_;
-  Request request_;  // As it is sent. Its views are into `encoded_`.
+  Request request_;                     // As it is sent. Its views are into `encoded_`.
+  std::shared_ptr<const Bytes> coded_;  // A Response that is to be unpacked.
 
   RealTime first_sent_ = caller_.loop_.now() - handler_.age;  // At the earliest, in any epoch.
   WallTime first_sent_by_calendar_ = caller_.loop_.wall_time() - handler_.age;
@@ -392,6 +435,7 @@ class OutboundCaller::PlacedCall {
   unsigned sendings_ = 0;                 // In this epoch.
   bool is_repeat_ = false;                // An earlier sending may have been carried out.
   bool has_room_ = false;                 // For a large response to this sending.
+  bool keeps_turn_ = false;               // Though that response has come.
   uint16_t refusal_ = 0;                  // The status that the last repeat got.
   std::optional<Duration> stuck_before_;  // ResponseRoom::time_stuck(), once it has asked for room.
   std::optional<RealTime> crowded_out_since_;
@@ -423,11 +467,13 @@ OutboundCaller::~OutboundCaller() = default;
 
 void OutboundCaller::place(const GuestSpec& spec, uint64_t number, const Call& call,
                            gateway::CallHandler handler) {
-  const Result<CallTarget> target = target_of(spec, call.request);
+  const AllowedOrigins& origins = origins_.of(spec, handler.inherited.has_value(), loop_.now());
+  const Result<CallTarget> target = target_of(spec, origins, call.request, handler.inherited);
   if (target && target->sibling)
     return siblings_.place(spec, *target->sibling, call, std::move(handler));
-  const auto placed = calls_.emplace(calls_.end(), *this, spec, number, call, std::move(handler));
-  placed->start(placed, spec, call, target);
+  const auto placed =
+      calls_.emplace(calls_.end(), *this, spec, origins, number, call, std::move(handler));
+  placed->start(placed, spec, origins, call, target);
 }
 
 }  // namespace tercet::front

@@ -17,6 +17,7 @@
 #include "common/spec/spec.h"
 #include "gateway/calls/call_news.h"
 #include "gateway/core/options.h"
+#include "gateway/front/allowed_origins.h"
 #include "gateway/front/call_transport.h"
 #include "gateway/front/call_turns.h"
 #include "gateway/front/sibling_calls.h"
@@ -42,6 +43,10 @@ class OutboundCaller {
              gateway::CallHandler handler);
   // GatewayOptions::has_many_calls_waiting.
   bool has_many_waiting(GuestId guest) const { return turns_.waiting(guest) >= kManyWaiting; }
+  // For other work whose cost that tenant chooses. It takes turns with that of its calls.
+  void offload(ByteView tenant, Task work, Task done) {
+    transport_->offload(tenant, /*partner=*/"", std::move(work), std::move(done));
+  }
   // Until then, a call to another guest fails.
   void reach_siblings_by(SiblingCalls::Cluster cluster) {
     siblings_.set_cluster(std::move(cluster));
@@ -56,6 +61,7 @@ class OutboundCaller {
   Loop& loop_;
   const std::unique_ptr<CallTransport> transport_;
   const Inquire inquire_;
+  KnownOrigins origins_;
   CallTurns turns_;
   SiblingCalls siblings_;
   std::list<PlacedCall> calls_;  // Replicas bound them.

@@ -9,6 +9,7 @@
 #include "common/exchange/problems.h"
 #include "common/exchange/siblings.h"
 #include "common/exchange/unsent_call.h"
+#include "common/exchange/untrusted_url.h"
 #include "common/model/caller_identity.h"
 #include "common/model/shard_choice.h"
 #include "common/model/token_mark.h"
@@ -57,7 +58,8 @@ class SiblingCalls::SiblingCall {
     http::append_header(headers, "Tercet-Caller", caller.name);
     http::append_end_to_end(headers, request.headers, [](const http::Header& header) {
       return header.is("host") || header.is(kCallerHeader) || header.is(kFirstSentHeader) ||
-             is_client_origin(header) || is_await_header(header.name);
+             header.is(kUntrustedUrlHeader) || is_client_origin(header) ||
+             is_await_header(header.name);
     });
     Bytes target(net::split_url(request.target).target);
     if (!target.starts_with('/')) target.insert(0, "/");

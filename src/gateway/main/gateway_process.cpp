@@ -159,7 +159,7 @@ class GatewayRole final : public node::NodeRole {
                            [this](RealTime until) { routes_.fresh_until = until; });
     add_guest_route("GET", "/v1/hosted/*/logs",
                     [this](GuestId guest, const node::Exchange& exchange) {
-                      send_guest_log(gateway_, node_.loop(), *gateway_.spec_of(guest), exchange);
+                      send_guest_log(gateway_, reports_, *gateway_.spec_of(guest), exchange);
                     });
     add_guest_route("GET", "/v1/hosted/*/metrics",
                     [this](GuestId guest, const node::Exchange& exchange) {
@@ -179,9 +179,9 @@ class GatewayRole final : public node::NodeRole {
                                       node_.loop().wall_time(), *purpose)});
         });
     add_guest_route("GET", "/v1/hosted/*/calls",
-                    std::bind_front(list_held_calls, std::cref(gateway_)));
+                    std::bind_front(list_held_calls, std::cref(gateway_), std::ref(reports_)));
     add_guest_route("POST", "/v1/hosted/*/calls",
-                    std::bind_front(decide_held_call, std::ref(gateway_)));
+                    std::bind_front(decide_held_call, std::ref(gateway_), std::ref(reports_)));
     add_guest_route("POST", "/v1/hosted/*/snapshot",
                     std::bind_front(&GatewayRole::order_snapshot, this));
     add_guest_route("POST", "/v1/hosted/*/backed-up",
@@ -648,6 +648,9 @@ class GatewayRole final : public node::NodeRole {
   Gateway gateway_;
   node::Recording recording_;
   std::optional<front::OutboundCaller> caller_;
+  TenantReports reports_{[this](ByteView tenant, Task work, Task done) {
+    caller_->offload(tenant, std::move(work), std::move(done));
+  }};
   cluster::GatewayRecord self_;
   RouteTable routes_;
   std::unique_ptr<net::SiteCertificates> certificates_;

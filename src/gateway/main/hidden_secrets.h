@@ -6,6 +6,8 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <map>
 #include <set>
 
 #include "common/base/json.h"
@@ -21,21 +23,24 @@ class HiddenSecrets {
       const Bytes value(absl::StripAsciiWhitespace(secret.value));
       if (secret.kind != GuestSecret::Kind::kForProgram || value.empty()) continue;
       for (const Bytes& spelling : spellings_of(value)) {
-        names_.emplace_back(spelling, fmt::format("[secret {}]", secret.name));
-        longest_ = std::max(longest_, spelling.size());
+        names_.try_emplace(spelling, fmt::format("[secret {}]", secret.name));
       }
     }
   }
 
   // About the first `most` bytes. The cut never falls inside a secret.
   Bytes in_text(ByteView text, size_t most) const {
-    text = text.substr(0, most + longest_);
-    size_t end = most;
-    for (const auto& [value, name] : names_) {
-      if (const size_t at = text.rfind(value, most); at != ByteView::npos)
-        end = std::max(end, at + value.size());
+    Bytes shown;
+    // A secret of one letter may have a name of 64.
+    for (size_t at = 0; at < std::min(most, text.size()) && shown.size() < 2 * most;) {
+      if (const auto found = longest_at(text.substr(at)); found != names_.end()) {
+        shown += found->second;
+        at += found->first.size();
+      } else {
+        shown += text[at++];
+      }
     }
-    return absl::StrReplaceAll(Bytes(text.substr(0, end)), names_);
+    return shown;
   }
 
   // Credentials go whole, since Basic encodes its secret.
@@ -49,6 +54,20 @@ class HiddenSecrets {
   }
 
  private:
+  using Names = std::map<Bytes, Bytes, std::less<>>;  // By spelling.
+
+  // A spelling that `text` begins with sorts no later than `text`. If the last such is none, any
+  // that is lies within what those two have in common.
+  Names::const_iterator longest_at(ByteView text) const {
+    for (auto next = names_.upper_bound(text); next != names_.begin();
+         next = names_.upper_bound(text)) {
+      const Bytes& spelling = (--next)->first;
+      if (text.starts_with(spelling)) return next;
+      text = text.substr(0, std::ranges::mismatch(text, spelling).in1 - text.begin());
+    }
+    return names_.end();
+  }
+
   static std::set<Bytes> spellings_of(const Bytes& value) {
     const Bytes quoted = json::print(value), in_json = quoted.substr(1, quoted.size() - 2);
     const Bytes base64 = absl::Base64Escape(value);
@@ -73,8 +92,7 @@ class HiddenSecrets {
     return escaped;
   }
 
-  std::vector<std::pair<Bytes, Bytes>> names_;
-  size_t longest_ = 0;
+  Names names_;
 };
 
 }  // namespace tercet::gateway

@@ -33,20 +33,21 @@ Result<std::optional<uint64_t>> parse_cursor(ByteView query, const std::string& 
 
 }  // namespace
 
-void send_guest_log(const Gateway& gateway, Loop& loop, const GuestSpec& spec,
+void send_guest_log(const Gateway& gateway, TenantReports& reports, const GuestSpec& spec,
                     const node::Exchange& exchange) {
   const std::string tag = cursor_tag(spec);
   const Result<std::optional<uint64_t>> after = parse_cursor(exchange.query, tag);
   if (!after) return exchange.refuse(400, after.error().message);
-  exchange.reply_printed(loop, "application/json",
-                         [tag, last = after->value_or(0),
-                          entries = api::view_all(gateway.log_of(spec.id, *after))]() mutable {
-                           for (api::LogEntry& entry : entries) {
-                             entry.cursor = fmt::format("{}.{}", tag, entry.number);
-                             entry.lost = entry.number - std::exchange(last, entry.number) - 1;
-                           }
-                           return json::print(entries);
-                         });
+  if (!reports.has_room(spec.tenant, exchange)) return;
+  reports.send(spec.tenant, exchange,
+               [tag, last = after->value_or(0), lines = gateway.log_of(spec.id, *after)]() mutable {
+                 std::vector<api::LogEntry> entries = api::view_all(lines);
+                 for (api::LogEntry& entry : entries) {
+                   entry.cursor = fmt::format("{}.{}", tag, entry.number);
+                   entry.lost = entry.number - std::exchange(last, entry.number) - 1;
+                 }
+                 return json::print(entries);
+               });
 }
 
 void send_guest_metrics(const Gateway& gateway, const GuestSpec& spec,

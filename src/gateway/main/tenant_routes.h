@@ -3,12 +3,13 @@
 #pragma once
 
 #include "gateway/core/gateway.h"
+#include "gateway/main/tenant_reports.h"
 #include "node/core/router.h"
 
 namespace tercet::gateway {
 
 // All that is kept, or with ?after=CURSOR what follows that entry.
-void send_guest_log(const Gateway& gateway, Loop& loop, const GuestSpec& spec,
+void send_guest_log(const Gateway& gateway, TenantReports& reports, const GuestSpec& spec,
                     const node::Exchange& exchange);
 
 // Its usage, in Prometheus's format.

@@ -3,6 +3,7 @@
 #include "common/base/codec.h"
 #include "common/base/format_rules.h"
 #include "common/exchange/cut_response.h"
+#include "common/exchange/untrusted_url.h"
 #include "guest/process/webhook.h"
 
 namespace tercet::replica {
@@ -60,8 +61,11 @@ void AgendaRunner::step(VirtualTime time, absl::FunctionRef<void(const Call&)> o
   const auto attempt = work_.outbox.begin_attempt(process(), calls_.last_number() + 1, limits());
   if (!attempt) return;
   supervisor_.clear_suspect();
+  Bytes headers = attempt->headers;
+  if (format_rules::marks_webhooks_urls(process().context().format))
+    headers += fmt::format("{}: {}\r\n", kUntrustedUrlHeader, kUntrustedIfAnyClass);
   open_call(Call{.timeout = guest::Webhook::kAttemptTimeout,
-                 .request = {"POST", attempt->url, attempt->headers, attempt->body},
+                 .request = {"POST", attempt->url, headers, attempt->body},
                  .is_webhook = true});
   work_.last_step = process().now();
 }

@@ -102,6 +102,10 @@ tl::expected<Bytes, CodingFault> decode_content(ByteView headers, ByteView body,
         return tl::unexpected(CodingFault::kUnknown);
     }
   }
+  // The time goes with the input too, and no honest coding adds so much.
+  constexpr size_t kMostFraming = 1024;
+  if (!decoders.empty() && body.size() > most + most / 8 + kMostFraming)
+    return tl::unexpected(CodingFault::kTooLong);
   Bytes content(body);
   for (const ContentDecoder decoder : decoders) {
     Bytes out(most + 1, '\0');

@@ -10,12 +10,15 @@ namespace {
 TEST(CallRepeats, AreSafeByMethodByTheGuestsKeyOrByDeclaration) {
   const GuestSpec spec{.idempotent_origins = {{"HTTPS://Keyed.test:443=Request-Id"}}};
   for (const char* method : {"GET", "HEAD", "OPTIONS", "PUT", "DELETE"})
-    EXPECT_TRUE(may_send_again(spec, {method, "https://bank.test/"})) << method;
+    EXPECT_TRUE(may_send_again(spec, AllowedOrigins(spec), {method, "https://bank.test/"}))
+        << method;
   for (const char* method : {"POST", "PATCH", "get", "CHARGE"}) {
-    EXPECT_FALSE(may_send_again(spec, {method, "https://bank.test/", "Request-Id: 1\r\n"}));
-    EXPECT_FALSE(may_send_again(spec, {method, "http://keyed.test/"}));
-    EXPECT_TRUE(may_send_again(spec, {method, "https://keyed.test/pay"}));
-    EXPECT_TRUE(may_send_again(spec, {method, "https://bank.test/", "idempotency-key: 1\r\n"}));
+    EXPECT_FALSE(may_send_again(spec, AllowedOrigins(spec),
+                                {method, "https://bank.test/", "Request-Id: 1\r\n"}));
+    EXPECT_FALSE(may_send_again(spec, AllowedOrigins(spec), {method, "http://keyed.test/"}));
+    EXPECT_TRUE(may_send_again(spec, AllowedOrigins(spec), {method, "https://keyed.test/pay"}));
+    EXPECT_TRUE(may_send_again(spec, AllowedOrigins(spec),
+                               {method, "https://bank.test/", "idempotency-key: 1\r\n"}));
   }
 }
 
@@ -25,10 +28,13 @@ TEST(CallRepeats, AreNotSafeByADeclarationThatCameAfterTheCall) {
   next.idempotent_origins = {{"https://bank.test=Request-Id"}};
   spec = upgraded(upgraded(spec, next, VirtualTime(5s)), next, VirtualTime(9s));
   for (const char* headers : {"", "Idempotency-Key: 1\r\n"}) {
-    EXPECT_FALSE(may_send_again(spec, {"POST", "https://bank.test/", headers}, VirtualTime(4s)));
-    EXPECT_TRUE(may_send_again(spec, {"POST", "https://bank.test/", headers}, VirtualTime(5s)));
+    EXPECT_FALSE(may_send_again(spec, AllowedOrigins(spec), {"POST", "https://bank.test/", headers},
+                                VirtualTime(4s)));
+    EXPECT_TRUE(may_send_again(spec, AllowedOrigins(spec), {"POST", "https://bank.test/", headers},
+                               VirtualTime(5s)));
   }
-  EXPECT_TRUE(may_send_again(spec, {"GET", "https://bank.test/"}, VirtualTime(4s)));
+  EXPECT_TRUE(
+      may_send_again(spec, AllowedOrigins(spec), {"GET", "https://bank.test/"}, VirtualTime(4s)));
 }
 
 TEST(CallRepeats, AFailureIsTheOutcomeOnlyOfAReadOrAsAReplay) {

@@ -17,5 +17,20 @@ TEST(HiddenSecrets, NoPartOfASecretIsShown) {
             "Authorization: [hidden]\r\nX-Key: [secret bank]\r\n");
 }
 
+TEST(HiddenSecrets, TheLongestIsHiddenAmongManyThatBeginAlike) {
+  GuestSpec spec{};
+  for (const char* value : {"key1", "key10", "key100", "key11", "key2"})
+    spec.secrets.value.push_back(
+        {GuestSecret::Kind::kForProgram, fmt::format("{}", value + 3), value});
+  EXPECT_EQ(HiddenSecrets(spec).in_text("key101 key100 key12 key3 key", 100),
+            "[secret 10]1 [secret 100] [secret 1]2 key3 key");
+}
+
+TEST(HiddenSecrets, AShortSecretWithALongNameDoesNotSwellTheText) {
+  GuestSpec spec{};
+  spec.secrets.value = {{GuestSecret::Kind::kForProgram, std::string(64, 'n'), "a"}};
+  EXPECT_LT(HiddenSecrets(spec).in_text(Bytes(2000, 'a'), 2000).size(), 5000u);
+}
+
 }  // namespace
 }  // namespace tercet::gateway

@@ -224,7 +224,9 @@ TEST(CallTarget, IsPrivateOrASiblingOnlyIfARuleNamesIt) {
       .format = Format::kFourth,
       .allowed_calls = {"http://*", "http://bank.test", "http://own.test", "http://books.tercet"}};
   spec.calls.value.public_only = {"http://own.test"};
-  const auto target = [&](ByteView url) { return target_of(spec, {"GET", url}); };
+  const auto target = [&](ByteView url) {
+    return target_of(spec, AllowedOrigins(spec), {"GET", url});
+  };
   EXPECT_FALSE(target("http://bank.test/").value().path.is_public_only);
   EXPECT_TRUE(target("http://own.test/").value().path.is_public_only);
   EXPECT_TRUE(target("http://shop.test/").value().path.is_public_only);

@@ -102,8 +102,12 @@ TEST(Outbox, TakesANewKeyOnlyAfterAFailureThatWasReplayedAndKeepsItsId) {
     EXPECT_THAT(std::set(attempts.begin(), attempts.end()),
                 SizeIs(format == Format::kFifth ? 1 : 3));
     const Bytes id = attempts[0].substr(ByteView("Idempotency-Key: ").size(), 36);
-    for (const Bytes& headers : attempts)
-      EXPECT_EQ(headers.ends_with("Webhook-Id: " + id + "\r\n"), format == Format::kSixth);
+    for (const Bytes& headers : attempts) {
+      EXPECT_EQ(headers.substr(headers.find('\n') + 1),
+                format == Format::kSixth
+                    ? "Webhook-Id: " + id + "\r\ntercet-untrusted-url: auto\r\n"
+                    : "");
+    }
   }
 }
 

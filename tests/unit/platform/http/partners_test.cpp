@@ -79,6 +79,15 @@ TEST(ContentCodings, AreUndoneWithinALimit) {
   EXPECT_EQ(decoded("utf-8", "00").error(), CodingFault::kUnknown);
 }
 
+TEST(ContentCodings, ABodyThatIsFarLongerThanItsContentMayBeIsNotRead) {
+  Bytes padded;
+  for (int block = 0; block < 1000; ++block) padded += from_hex("000000ffff");
+  padded += from_hex("4b2c2828ca2f4b4d0100");
+  constexpr ByteView kHeaders = "Content-Encoding: deflate\r\n";
+  EXPECT_EQ(decode_content(kHeaders, padded, 5000).value_or("failed"), "approved");
+  EXPECT_FALSE(decode_content(kHeaders, padded, 8));
+}
+
 class PartnerClient : public test::LoopTest {
  protected:
   void send(Client::Reuse reuse, Duration timeout = 30s) {
