@@ -12,4 +12,4 @@ Found by: a model's outside check of what one tenant can do to others, at 6b6884
 
 **Tests.** `HiddenSecrets.*`, and `FairPoolTest.*` for the turns. No test shows that these two routes use the turns, or the leader's allowance.
 
-**Cost.** A tenant that reads faster gets 503, and the commands try again. A listing still copies the index of all held calls on the loop.
+**Cost.** A tenant that reads faster gets 503, and the commands try again. A listing still copies the index of all held calls on the loop, which [is charged](a-tenants-status-took-the-leaders-loop.md).

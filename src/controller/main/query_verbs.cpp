@@ -21,6 +21,18 @@ std::string describe(const FilePurpose& purpose) {
 
 }  // namespace
 
+void QueryVerbs::show_own(const node::Exchange& exchange, const auto& show) {
+  const std::string& tenant = exchange.tenant.value();
+  const RealTime now = node_.loop().now();
+  if (!shares_.has_left(tenant, now))
+    return exchange.refuse_for_now("you have asked for your status too often of late: try again");
+  shares_.charge_for(tenant, now, [&] {
+    const Outcome<Status> own = controller_.status_of(tenant);
+    if (!own) return api_.refuse(exchange, own.error());
+    exchange.reply(show(tenant_view(*own, tenant, api_.pacer().unanswered())));
+  });
+}
+
 QueryVerbs::QueryVerbs(ManagementApi& api, const Timing& usual) : api_(api), usual_(usual) {
   api.serve(verbs::kLeader, [](auto& call) { call.reply_done(); });
   api.serve(verbs::kStatus, [this](auto& call) { status(call); });
@@ -42,10 +54,9 @@ QueryVerbs::QueryVerbs(ManagementApi& api, const Timing& usual) : api_(api), usu
   api.serve(verbs::kGuestMetrics, [this](auto& call) { relay(call, "metrics"); });
   api.serve(verbs::kGuestTargets, [this](auto& call) {
     if (!call.tenant) return call.refuse(400, "this is for tenants: the operator has /v1/targets");
-    call.done(controller_.status_of(*call.tenant).map([&](const Status& own) {
-      return scrape_targets(tenant_view(own, *call.tenant, api_.pacer().unanswered()),
-                            controller_.leader()->admin);
-    }));
+    show_own(call, [this](const api::TenantView& own) {
+      return scrape_targets(own, controller_.leader()->admin);
+    });
   });
   api.serve(verbs::kFileTicket, [this](auto& call) {
     const node::Exchange& exchange = call;
@@ -69,11 +80,7 @@ bool QueryVerbs::may_read_history(const node::Exchange& exchange) const {
 }
 
 void QueryVerbs::status(const node::Exchange& exchange) {
-  if (exchange.tenant) {
-    const Outcome<Status> own = controller_.status_of(*exchange.tenant);
-    if (!own) return api_.refuse(exchange, own.error());
-    return exchange.reply(tenant_view(*own, *exchange.tenant, api_.pacer().unanswered()));
-  }
+  if (exchange.tenant) return show_own(exchange, std::identity());
   if (exchange.query == verbs::kOnlyGateways) {
     const Outcome<Status> nodes = controller_.status_of_gateways();
     if (!nodes) return api_.refuse(exchange, nodes.error());

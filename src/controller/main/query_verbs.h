@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/base/byte_allowance.h"
+#include "common/base/loop_shares.h"
 #include "controller/main/history_reader.h"
 #include "controller/main/management_api.h"
 #include "platform/http/client.h"
@@ -31,6 +32,8 @@ class QueryVerbs {
   Asker& asker_of(const node::Exchange& exchange);
   // As relay(), unless its tenant has read too much of late.
   void relay_long(const node::Exchange& exchange, const char* topic);
+  // Answers with what `show` makes of the status of the tenant's guests, within its share.
+  void show_own(const node::Exchange& exchange, const auto& show);
   void status(const node::Exchange& exchange);
   void print_status();
   // If not, it has said so.
@@ -48,6 +51,7 @@ class QueryVerbs {
   Controller& controller_ = api_.controller();
   const Timing usual_;
   std::map<std::optional<std::string>, Asker> askers_;  // By tenant.
+  LoopShares shares_;
   HistoryReader history_{node_.context()};
   std::vector<node::Exchange> status_callers_;
   bool printing_status_ = false;

@@ -636,7 +636,8 @@ class GatewayRole final : public node::NodeRole {
       if (!absl::SimpleAtoi(exchange.name, &guest.value) || !gateway_.spec_of(guest)) {
         return exchange.refuse(404, "this gateway has no guest with that id");
       }
-      answer(guest, exchange);
+      const std::string tenant = gateway_.spec_of(guest)->tenant;
+      reports_.charge_for(tenant, [&] { answer(guest, exchange); });
     });
   }
 
@@ -648,9 +649,9 @@ class GatewayRole final : public node::NodeRole {
   Gateway gateway_;
   node::Recording recording_;
   std::optional<front::OutboundCaller> caller_;
-  TenantReports reports_{[this](ByteView tenant, Task work, Task done) {
-    caller_->offload(tenant, std::move(work), std::move(done));
-  }};
+  TenantReports reports_{node_.loop(), [this](ByteView tenant, Task work, Task done) {
+                           caller_->offload(tenant, std::move(work), std::move(done));
+                         }};
   cluster::GatewayRecord self_;
   RouteTable routes_;
   std::unique_ptr<net::SiteCertificates> certificates_;

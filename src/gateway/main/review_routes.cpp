@@ -26,9 +26,7 @@ Bytes print_held_calls(api::HeldCallsView view, const GuestSpec& spec,
   return json::print(view);
 }
 
-}  // namespace
-
-void list_held_calls(const Gateway& gateway, TenantReports& reports, GuestId guest,
+void send_held_calls(const Gateway& gateway, TenantReports& reports, GuestId guest,
                      const node::Exchange& exchange) {
   // A guest may have 50,000 calls open.
   constexpr size_t kMostListed = 100;
@@ -39,7 +37,6 @@ void list_held_calls(const Gateway& gateway, TenantReports& reports, GuestId gue
                                    absl::SimpleAtoi(exchange.query.substr(kAfter.size()), &after)))
     return exchange.refuse(400, "the only parameter is after=NUMBER");
   const GuestSpec& spec = *gateway.spec_of(guest);
-  if (!reports.has_room(spec.tenant, exchange)) return;
 
   const ReviewStatus status = gateway.review_of(guest);
   api::HeldCallsView view{
@@ -59,6 +56,14 @@ void list_held_calls(const Gateway& gateway, TenantReports& reports, GuestId gue
   reports.send(spec.tenant, exchange,
                std::bind_front(print_held_calls, std::move(view),
                                GuestSpec{.secrets = spec.secrets}, std::move(calls)));
+}
+
+}  // namespace
+
+void list_held_calls(const Gateway& gateway, TenantReports& reports, GuestId guest,
+                     const node::Exchange& exchange) {
+  if (reports.has_room(gateway.spec_of(guest)->tenant, exchange))
+    send_held_calls(gateway, reports, guest, exchange);
 }
 
 void decide_held_call(Gateway& gateway, TenantReports& reports, GuestId guest,
@@ -84,7 +89,7 @@ void decide_held_call(Gateway& gateway, TenantReports& reports, GuestId guest,
     if (call.status) response = {.status = *call.status, .body = call.body};
     TERCET_CHECK(gateway.decide_call(guest, call.number, {response, first.contains(call.number)}));
   }
-  list_held_calls(gateway, reports, guest, exchange);
+  send_held_calls(gateway, reports, guest, exchange);
 }
 
 }  // namespace tercet::gateway

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "common/base/loop_shares.h"
 #include "common/runtime/lifetime.h"
 #include "common/runtime/offload.h"
 #include "node/core/router.h"
@@ -15,14 +16,20 @@ class TenantReports {
   // As OutboundCaller::offload().
   using Offload = std::function<void(ByteView tenant, Task work, Task done)>;
 
-  explicit TenantReports(Offload offload) : offload_(std::move(offload)) {}
+  TenantReports(Loop& loop, Offload offload) : loop_(loop), offload_(std::move(offload)) {}
+
+  // For all that a request about one of that tenant's guests does on the loop.
+  void charge_for(const std::string& tenant, const Task& work) {
+    shares_.charge_for(tenant, loop_.now(), work);
+  }
 
   // If not, it has refused the request.
   bool has_room(const std::string& tenant, const node::Exchange& exchange) const {
     constexpr size_t kMostOfTenant = 16;
     const auto found = under_way_.find(tenant);
-    if (found == under_way_.end() || found->second < kMostOfTenant) return true;
-    exchange.refuse_for_now("too many of that tenant's answers are being printed: try again");
+    const bool has_a_place = found == under_way_.end() || found->second < kMostOfTenant;
+    if (has_a_place && shares_.has_left(tenant, loop_.now())) return true;
+    exchange.refuse_for_now("that tenant has asked for too much of late: try again");
     return false;
   }
 
@@ -39,7 +46,9 @@ class TenantReports {
   }
 
  private:
+  Loop& loop_;
   const Offload offload_;
+  LoopShares shares_;
   std::map<std::string, size_t> under_way_;
   Lifetime lifetime_;
 };
