@@ -310,6 +310,7 @@ class ByHand(RotationTest):
         self.copy("h3")
 
         self.assertEqual(self.step()["step"], 2)
+        (self.read / "nodes/h1/node.key").write_text((self.own / "nodes/h1/node.key").read_text()[:100])
         self.copy("h1", files="node.crt")
         wait_until("h1 finds the key wrong", lambda: cluster.metrics("h1")["tercet_credentials_fault"])
         self.copy("h1", "h2", "h3", "g1", "c1", "a1", "a2", "a3")
@@ -340,6 +341,15 @@ class ByHand(RotationTest):
         self.cluster.down()
         self.copy()
         self.cluster.up()
+
+    def test_nodes_start_whichever_of_key_and_certificate_has_been_replaced(self):
+        self.cluster.deploy("shop")
+        for copied in ("node.key", "node.crt"):
+            self.cluster.down()
+            self.rotate("certificates", "--offline", folder=self.own)
+            self.copy(files=copied)
+            self.cluster.up()
+            self.assertEqual(self.cluster.insist("shop", "GET", "/total").status, 200)
 
     def test_a_cluster_that_is_stopped_gets_a_new_authority_at_once(self):
         self.cluster.deploy("shop")

@@ -72,7 +72,9 @@ std::string draw_token() {
 
 std::string hash_token(ByteView token) { return to_hex(sha256(token)); }
 
-net::TlsFiles Credentials::tls_files() const { return net::certificate_files(folder, "node"); }
+net::TlsFiles Credentials::written_files() const { return net::certificate_files(folder, "node"); }
+
+net::TlsFiles Credentials::tls_files() const { return net::matching_pair(written_files()); }
 
 Result<NodeIdentity> Credentials::identity() const {
   Result<NodeIdentity> node = net::read_identity(tls_files().certificate);
@@ -102,10 +104,13 @@ Result<std::string> Credentials::archive_key() const {
 
 std::string Credentials::digest() const {
   const net::TlsFiles files = tls_files();
-  Bytes hashes;
-  for (const fs::path& file : {files.authority, files.certificate, folder / kOperatorsFile,
-                               folder / kViewersFile, folder / kKeyToNodesFile}) {
-    hashes += sha256(read_file(file).value_or(""));
+  const auto text_of = [](const fs::path& file) { return read_file(file).value_or(""); };
+  // The certificate counts alike in either file, without the key that may stand before it.
+  Bytes certificate = text_of(files.certificate);
+  certificate.erase(0, certificate.find("-----BEGIN CERTIFICATE-----"));
+  Bytes hashes = sha256(text_of(files.authority)) + sha256(certificate);
+  for (const char* file : {kOperatorsFile, kViewersFile, kKeyToNodesFile}) {
+    hashes += sha256(text_of(folder / file));
   }
   return to_hex(sha256(hashes));
 }
@@ -203,7 +208,7 @@ Result<> ClusterCredentials::issue(const NodeIdentity& node,
   }
 
   addresses.insert(addresses.end(), {"localhost", "127.0.0.1", "::1"});
-  TERCET_TRY(net::certify_node(folder, node, addresses, credentials.tls_files()));
+  TERCET_TRY(net::certify_node(folder, node, addresses, credentials.written_files()));
   return copy_secret(authority(), credentials.tls_files().authority);
 }
 

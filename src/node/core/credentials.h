@@ -40,6 +40,9 @@ struct TokenHashes {
 struct Credentials {
   std::filesystem::path folder;
 
+  // node.crt, node.key and ca.crt, whatever they hold.
+  net::TlsFiles written_files() const;
+  // What to read: a key and a certificate that match, even if their replacement was interrupted.
   net::TlsFiles tls_files() const;
   Result<NodeIdentity> identity() const;
   Result<TokenHashes> token_hashes() const;

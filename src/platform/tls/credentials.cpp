@@ -89,11 +89,12 @@ Result<> save(const Identity& identity, const TlsFiles& files) {
       !PEM_write_bio_X509(certificate.get(), identity.certificate.get())) {
     return fail("cannot encode {}: {}", files.certificate.string(), take_openssl_error());
   }
-  TERCET_TRY(write_private_file(files.key, contents(key)));
+  TERCET_TRY(write_private_file(files.key, Bytes(contents(key)) + Bytes(contents(certificate))));
   return write_private_file(files.certificate, contents(certificate));
 }
 
-Result<Identity> load(const TlsFiles& files) {
+Result<Identity> load(const TlsFiles& written) {
+  const TlsFiles files = matching_pair(written);
   const Bio key(BIO_new_file(files.key.c_str(), "r"));
   const Bio certificate(BIO_new_file(files.certificate.c_str(), "r"));
   if (key && certificate) {
@@ -160,6 +161,11 @@ Result<> issue(const std::filesystem::path& folder, const Subject& subject, cons
 TlsFiles certificate_files(const std::filesystem::path& folder, const std::string& name) {
   return {folder / fmt::format("{}.crt", kAuthorityName), folder / (name + ".crt"),
           folder / (name + ".key")};
+}
+
+TlsFiles matching_pair(TlsFiles written) {
+  if (read_certificates(written.key)) written.certificate = written.key;
+  return written;
 }
 
 Result<TlsFiles> issue_certificate(const std::filesystem::path& folder, const std::string& name,

@@ -30,5 +30,8 @@ Result<NodeIdentity> read_identity(const std::filesystem::path& certificate);
 
 // Where issue_certificate() puts them.
 TlsFiles certificate_files(const std::filesystem::path& folder, const std::string& name);
+// Two files cannot be replaced at once, so a key's file has its certificate too, and whoever uses
+// the key reads both from there. A key that has none with it keeps the other file.
+TlsFiles matching_pair(TlsFiles written);
 
 }  // namespace tercet::net

@@ -96,7 +96,7 @@ std::vector<std::string> flags_for_etcd(const InventoryNode& node, const FleetCo
                           .listen_peer_url = url_at(node.listen, node, kAdminPort),
                           .peer_url = peer_url,
                           .peers = contacts.etcd_peers,
-                          .tls = node::Credentials{kOwnFolder}.tls_files()});
+                          .tls = node::Credentials{kOwnFolder}.written_files()});
   // Or, on its empty disk, it would begin a second etcd.
   if (std::ranges::count(contacts.etcd_founders, node.identity.id + "=" + peer_url) == 0) {
     flags.emplace_back("--initial-cluster-state=existing");
@@ -130,7 +130,7 @@ std::vector<std::string> flags_for_node(const InventoryNode& node, const FleetCo
   add("proxy", port_at(node.listen, node, kProxyPort));
   add("relay", port_at(node.listen, node, kRelayPort));
   if (!node.options.contains("tls-cert") && node.option_or("insecure", "") != "true") {
-    const net::TlsFiles own = node::Credentials{kOwnFolder}.tls_files();
+    const net::TlsFiles own = node::Credentials{kOwnFolder}.written_files();
     add("tls-cert", own.certificate.string());
     add("tls-key", own.key.string());
   }

@@ -102,7 +102,7 @@ Result<> Rotation::certify_all() const {
   const auto nodes = credentials_.nodes();
   TERCET_TRY(nodes);
   for (const NodeIdentity& node : *nodes) {
-    TERCET_TRY(net::certify_again(credentials_.folder, credentials_.of(node.id).tls_files(),
+    TERCET_TRY(net::certify_again(credentials_.folder, credentials_.of(node.id).written_files(),
                                   static_cast<int>(state_.days)));
   }
   return {};
