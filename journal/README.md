@@ -223,7 +223,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [Less on the disk](less-on-the-disk.md): bytes by writer, why yielding by sync time lost, and what still stops `lost-hosts`.
 - [Patches in snapshots](patches-in-snapshots.md): why every snapshot of `lost-hosts` was whole, and how it became a fifteenth of that.
 - [Recovering from an overload](recovering-from-an-overload.md): a threefold overload, and the fleet's guest that stayed behind.
-- [Replicas cut a queue short](replicas-cut-a-queue-short.md): a burst of expensive requests is refused where its price is known.
+- [Replicas cut a queue short](replicas-cut-a-queue-short.md): a cure for bursts of expensive requests, which was undone because it skipped saved inputs.
 - [The price of a handshake](the-price-of-a-handshake.md): a storm's handshakes take turns with requests, and why patient clients still wait.
 - [The whole fleet at its limit](the-whole-fleet-at-its-limit.md): 2,000 guests on 600 hosts, at and beyond what their machines carry.
 

@@ -2,6 +2,8 @@
 
 Script: `burst-of-dear-requests-shuts-a-guest`
 
+**This was undone before any release**, and is kept as [a patch](patches/replicas-cut-a-queue-short.patch). It skipped requests that were saved, and the requirements promise that a saved input is delivered exactly once. A shut guest answers nothing wrongly, and has a remedy in `--rate-limit`, so that is the lesser bug. The patch can be used if that promise is ever narrowed to acknowledged inputs.
+
 ## The problem
 
 Of 2,000 requests of 60 ms that came in half a second, the gateway admitted 1,650. That was 100 s of work for clients who get 504 after 10 s, and the guest served nobody else meanwhile.

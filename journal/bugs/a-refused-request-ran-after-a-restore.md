@@ -1,6 +1,6 @@
 # A request that replicas had refused ran after a restore
 
-Found by: a model that tested [the cutting of long queues](../replicas-cut-a-queue-short.md) on real processes. No release had this bug.
+Found by: a model that tested [the cutting of long queues](../replicas-cut-a-queue-short.md) on real processes. No release had this bug. That cutting has since been undone, and this fix and its test with it.
 
 **How it showed.** An overloaded guest answered 503, "not carried out", and its site was lost just then. The guest that was restored from the archive carried out 29 of 29 such requests in one run, and 69 of 161 in another. A backup that was taken while the queue stood did the same.
 

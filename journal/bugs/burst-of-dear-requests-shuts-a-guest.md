@@ -20,6 +20,6 @@ The script passes only if under about 345 are admitted. The first dear reply com
 **A third mend** was built and not kept. It left nothing unsealed. It refused a surge once a dear reply was followed at once by another notice of long work ([the patch](../patches/two-dear-requests.patch)). In exact time it admitted under 270 of 1,500.
 But hosts that are slower than the guest's clock bring that evidence late. Three runs on a busy machine admitted 468, 935 and 1,303, against about 1,650 without it. Its first form refused after 32 ms of any long work, which by reading fails both tests of `test_long_work.py`.
 
-**Fix.** From format 6 on, [the replicas turn away what has queued too long](../replicas-cut-a-queue-short.md), except requests that may have had a 202. In the script, 91 of the burst were served, 1,625 were skipped after 5 s, and no payment was served for 3 s in place of over 60.
+**A fourth mend** worked, and was undone. [The replicas skipped what had queued too long](../replicas-cut-a-queue-short.md). In the script, no payment was served for 3 s in place of over 60. But a skipped request had been saved, and the requirements say that a saved input is delivered. The bug is open.
 
-**Test.** `DearGuest.IsGivenOnlyAFewOfItsFirstBurst`, and `LongQueue.*` for the rule and its exceptions.
+**Test.** `DearGuest.OpenBugIsGivenOnlyAFewOfItsFirstBurst`, which is expected to fail.

@@ -106,9 +106,6 @@ constexpr Rule has_random_devices{Format::kSixth};
 // The room for ordinary keys grows with use: see key_room.h. It goes by the format of the state.
 constexpr Rule grows_key_room{Format::kSixth};
 
-// Requests that have queued too long get 504: see guest/work/queue_shedder.h. Likewise.
-constexpr Rule sheds_queues{Format::kSixth};
-
 // To spin on a clock that stands is no long work: see guest/work/long_work_clock.h. Likewise.
 constexpr Rule excuses_spins_on_held_clocks{Format::kSixth};
 

@@ -51,8 +51,7 @@ struct CallerIdentity {
 struct ClientInput {
   ByteView key;  // The idempotency key, or empty.
   Request request;
-  // The two flags need a `caller`, which comes with a key from format 4 on. In format 6, a request
-  // with no key may have an empty one, which shows that it will get no 202.
+  // These three come only with a key, and from format 4 on.
   std::optional<CallerIdentity> caller;
   bool may_be_acknowledged = false;  // Its client may get a 202, and never see a later refusal.
   bool needs_known_key = false;      // See ArchiveSettings::doubts_keys_until.

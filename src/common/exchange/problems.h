@@ -61,12 +61,6 @@ constexpr Response kKeysFull = TERCET_PROBLEM(
     "The guest has no room to remember another Idempotency-Key of this form, so this request was "
     "not carried out. Use a UUIDv7 as the key, which always has room. Or the guest's tenant can "
     "shorten --key-lifetime or raise --key-history, with `tercet upgrade`.");
-// See guest/work/queue_shedder.h. It is no 503, since the request lies in the archive, and a guest
-// that is restored from a moment earlier carries it out.
-constexpr Response kQueuedTooLong = TERCET_PROBLEM(
-    504, "Gateway Timeout", "api_error",
-    "The guest is overloaded, and this request waited too long for its turn. Repeat it with the "
-    "same Idempotency-Key.");
 constexpr Response kOlderThanGuest = TERCET_PROBLEM(
     410, "Gone", "idempotency_error",
     "The call is older than this guest, and another of its name may have carried it out.");
@@ -86,9 +80,17 @@ constexpr Response kHalted = TERCET_PROBLEM(503, "Service Unavailable", "api_err
                                             "request. It must be upgraded or deployed again.");
 
 inline bool is_tercets_refusal(const Response& response) {
-  static constexpr Response kRefusals[] = {
-      kKeyTooNew, kTooManyRepeats, kKept,   kKeyTooOld,  kOtherRequest,     kOtherCaller,
-      kKeysFull,  kQueuedTooLong,  kHalted, kKeyInDoubt, kRecentKeyInDoubt, kOtherRequestInFormat5};
+  static constexpr Response kRefusals[] = {kKeyTooNew,
+                                           kTooManyRepeats,
+                                           kKept,
+                                           kKeyTooOld,
+                                           kOtherRequest,
+                                           kOtherCaller,
+                                           kKeysFull,
+                                           kHalted,
+                                           kKeyInDoubt,
+                                           kRecentKeyInDoubt,
+                                           kOtherRequestInFormat5};
   return std::ranges::count(kRefusals, response.body, &Response::body) > 0;
 }
 

@@ -185,9 +185,6 @@ class SiblingCalls::SiblingCall {
       return send_again(std::string(answer.reason));
     }
     const Response& response = answer.reply.response;
-    // A callee that passes this answer on has it recorded, so the repeat gets it as a replay.
-    if (!answer.reply.replayed && response.body == problem::kQueuedTooLong.body)
-      return send_again("the guest is overloaded");
     // A repeat's failure is believed only if it is marked as the callee's. Tercet's own refusals,
     // whatever their words, say nothing of an earlier sending, and are never recorded under the
     // key. The callee's failure is, so it comes back as a replay when it is asked for again.

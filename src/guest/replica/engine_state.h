@@ -19,7 +19,6 @@
 #include "guest/work/open_calls.h"
 #include "guest/work/open_requests.h"
 #include "guest/work/outbox_sender.h"
-#include "guest/work/queue_shedder.h"
 #include "guest/work/request_brake.h"
 #include "guest/work/stored_call_sender.h"
 #include "guest/work/unbooked_results.h"
@@ -95,7 +94,6 @@ struct EngineState {
     Since<Format::kSixth, UnbookedResults> unbooked;
     // The program's open calls up to this one have their results in the inbox.
     Since<Format::kSixth, uint64_t> answered_calls;
-    Since<Format::kSixth, QueueShedder> shedder;
 
     Plain without_calls() const {
       Plain rest = *this;
@@ -106,7 +104,7 @@ struct EngineState {
     TERCET_FIELDS(calls, owed, crashed, has_orphans, orphaned_calls, calls_before_upgrade, refusal,
                   resumed_at, log, allowance, halt, upgrade_ended, deliveries, outputs, crashes,
                   held_clock, brake, notices, agenda, last_left_request, calls_paid_until,
-                  links_awaited, long_work, unbooked, answered_calls, shedder)
+                  links_awaited, long_work, unbooked, answered_calls)
   };
 
   Format format = kOldestFormat;

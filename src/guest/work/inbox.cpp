@@ -69,7 +69,7 @@ size_t Inbox::bytes_before(VirtualTime time) const {
 std::optional<Inbox::Taken> Inbox::take() {
   std::optional<Taken> taken;
   if (next_size_ > 0)
-    taken = {first_.next++, next_, first_.rest.slice(rest_.substr(0, next_size_)), first_.time};
+    taken = {first_.next++, next_, first_.rest.slice(rest_.substr(0, next_size_))};
   rest_.remove_prefix(taken ? next_size_ : rest_.size());
   if (!rest_.empty()) {
     decode_next();

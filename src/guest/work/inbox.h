@@ -29,7 +29,6 @@ class Inbox {
     InputId id;
     Input input;  // Its views are into `encoded`.
     SharedBytes encoded;
-    VirtualTime time;  // Of its batch.
   };
 
   explicit Inbox(const State& state);

@@ -143,14 +143,10 @@ void AdmissionBudget::on_reply(Duration work, Duration took, VirtualTime now) {
   price_ = std::max(kLowestPrice, price_ * (to_seconds(work) > price_ ? kPriceStep : kDown));
 }
 
-AdmissionBudget::Total AdmissionBudget::given(VirtualTime at, uint64_t admitted) const {
-  return {at, static_cast<double>(admitted) - turned_away_};
-}
-
 void AdmissionBudget::on_queue_stands(VirtualTime since, VirtualTime sampled_at) {
   if (queue_) return;
   const bool follows_another = by_guest_ && sampled_at - last_queue_gone_.at < kHistory;
-  queue_ = {.admitted = follows_another ? last_queue_gone_ : given(since, admitted_.before(since)),
+  queue_ = {.admitted = follows_another ? last_queue_gone_ : Total{since, admitted_.before(since)},
             .replies = {sampled_at, replies_}};
 }
 
@@ -158,7 +154,7 @@ void AdmissionBudget::on_queue_stands(VirtualTime since, VirtualTime sampled_at)
 // queue was long to begin with.
 void AdmissionBudget::on_queue_gone(VirtualTime sampled_at, VirtualTime now) {
   if (!queue_) return;
-  last_queue_gone_ = given(sampled_at, admitted_.total());
+  last_queue_gone_ = {sampled_at, admitted_.total()};
   by_guest_ = {std::max({queue_->admitted.rate_until(last_queue_gone_),
                          queue_->replies.rate_until({sampled_at, replies_}), kLeastLoad}),
                now, kPeriodOfGuest};
@@ -216,10 +212,6 @@ bool AdmissionBudget::has_load_risen(VirtualTime now) const {
 bool AdmissionBudget::sees_a_surge(VirtualTime now) const {
   return admitted_.since(now - 2 * kShortestWindow) >= kSmallestSurge && has_load_risen(now) &&
          admitted_.since(now) > 0;
-}
-
-bool AdmissionBudget::admits_many(VirtualTime now) const {
-  return admitted_.since(now - kShortestWindow) >= kSmallestSurge;
 }
 
 bool AdmissionBudget::is_heavy_and_growing(VirtualTime now) const {

@@ -44,8 +44,6 @@ class AdmissionBudget {
   void on_reply(Duration work, Duration took, VirtualTime now);
   // Or a 202 in its place.
   void on_acknowledged(VirtualTime now) { answers_.add(1, now); }
-  // Or the replicas' refusal of a request that had queued too long, which says nothing of a price.
-  void on_turned_away() { ++turned_away_; }
   // The results of calls, as they are sealed.
   void on_results(uint64_t count, VirtualTime anchor) { results_.add(count, anchor); }
   // The guest's own queue has stood since then, and nothing is admitted until it has gone.
@@ -70,8 +68,6 @@ class AdmissionBudget {
   bool has_load_risen(VirtualTime now) const;
   // And whether those were many, and are still coming.
   bool sees_a_surge(VirtualTime now) const;
-  // Whether so many were admitted just now that they would make a long queue, were they dear.
-  bool admits_many(VirtualTime now) const;
   // Whether the guest computes enough to fill a host, and its load is still growing.
   bool is_heavy_and_growing(VirtualTime now) const;
   // How long the bucket takes to empty, if it holds more than a strict one may. The hosts then
@@ -97,7 +93,7 @@ class AdmissionBudget {
   };
   struct Total {
     VirtualTime at;
-    double count = 0;
+    uint64_t count = 0;
 
     double rate_until(const Total& later) const;
   };
@@ -106,7 +102,6 @@ class AdmissionBudget {
     Total replies;
   };
 
-  Total given(VirtualTime at, uint64_t admitted) const;
   double recent_rate(VirtualTime now) const;
   void drain(VirtualTime now);
   void choose_rate(VirtualTime now);
@@ -135,8 +130,7 @@ class AdmissionBudget {
   RecentCount admitted_;
   RecentCount results_;
   RecentCount answers_;
-  double replies_ = 0;
-  double turned_away_ = 0;
+  uint64_t replies_ = 0;
   // Of recent replies, on average.
   Duration work_{};
   Duration took_{};

@@ -154,16 +154,6 @@ TEST_F(SiblingCallsTest, AReplayedReplyIsTheResultEvenIfItPassesOnOneOfTercetsEr
   }
 }
 
-TEST_F(SiblingCallsTest, ACallThatAnOverloadedCalleeSkipsIsRepeatedWithItsKey) {
-  place();
-  reply(problem::kQueuedTooLong);
-  EXPECT_FALSE(result);
-  ASSERT_EQ(keys.size(), 2u);
-  EXPECT_EQ(keys[0], keys[1]);
-  reply({200, "", "paid"});
-  EXPECT_EQ(result.value().status, 200);
-}
-
 TEST_F(SiblingCallsTest, ATimeoutSaysThatNothingWasDoneOnlyIfThatIsKnown) {
   place(20ms);
   answer({.verdict = gateway::Verdict::kRateLimited, .reason = "too fast"});
