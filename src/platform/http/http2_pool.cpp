@@ -44,7 +44,8 @@ struct Http2Pool::Call {
     size_t room = Client::kLargeResponse;  // Beyond this, `on_large` is called.
     bool may_have_left = false;
     bool has_head = false;  // Of the final response.
-    bool is_refused = false;
+    bool was_reset = false;
+    bool is_refused = false;  // The server has not read it.
     Bytes failure;
   } sending;
 
@@ -275,13 +276,21 @@ class Http2Pool::Channel final : private net::Stream::Reader, private Http2Sessi
     end(stream, {});
   }
 
+  void on_reset_by_peer(StreamId stream) override {
+    if (Call* call = find(stream)) call->sending.was_reset = true;
+  }
+
+  // By RFC 9113, section 8.7, a refused stream was not processed. That is believed of one beyond a
+  // GOAWAY's last. But HAProxy also resets a stream so when its backend dies amid the request.
   void on_stream_closed(StreamId stream, Http2Error error) override {
     Call* const call = find(stream);
     if (!call) return;
-    // RFC 9113, section 8.7. A stream that is beyond a GOAWAY's last ends so too.
     if (!session_.has_peers_settings()) return end(stream, kNoHttp2);
-    call->sending.is_refused =
-        is_lenient() && error == Http2Error::kRefusedStream && call->sending.response.status == 0;
+    Call::Sending& sending = call->sending;
+    if (is_lenient() && error == Http2Error::kRefusedStream && sending.response.status == 0) {
+      if (sending.was_reset) return end(stream, Client::kClosedOnReuse);
+      sending.is_refused = true;
+    }
     end(stream, fmt::format("the stream was reset, with error {}", uint32_t(error)));
   }
 

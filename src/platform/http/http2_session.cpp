@@ -104,6 +104,7 @@ struct Http2Session::Callbacks {
     }
     if (frame->hd.type == NGHTTP2_SETTINGS) self(user).has_peers_settings_ = true;
     if (frame->hd.type == NGHTTP2_HEADERS) events.on_fields_ended(frame->hd.stream_id);
+    if (frame->hd.type == NGHTTP2_RST_STREAM) events.on_reset_by_peer(frame->hd.stream_id);
     if (ends_stream(*frame)) events.on_message_ended(frame->hd.stream_id);
     return 0;
   }

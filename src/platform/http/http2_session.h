@@ -49,6 +49,8 @@ class Http2Session {
     virtual void on_fields_ended(StreamId) {}
     virtual void on_data(StreamId stream, ByteView bytes) = 0;
     virtual void on_message_ended(StreamId stream) = 0;
+    // By a frame for that stream alone. on_stream_closed() follows.
+    virtual void on_reset_by_peer(StreamId) {}
     virtual void on_stream_closed(StreamId stream, Http2Error error) = 0;
     // The session has answered it already, by ending its stream or the connection.
     virtual void on_malformed() {}

@@ -142,16 +142,23 @@ TEST_F(Http2Partners, OnlyACallBeyondTheLastOfARetiredConnectionIsSentAgain) {
   EXPECT_EQ(awaited(unread), "new");
 }
 
-TEST_F(Http2Partners, ACallThatIsAlwaysRefusedIsNotSentButAnyOtherResetLeavesItUnknown) {
+TEST_F(Http2Partners, ACallThatIsAlwaysBeyondTheLastIsNotSent) {
   const auto& refused = post();
   for (int sending = 0; sending < 4; ++sending) {
-    ASSERT_TRUE(has_heard(0, sending + 1));
-    partners[0].reset(2 * sending + 1, Http2Error::kRefusedStream);
+    ASSERT_TRUE(has_heard(sending, 1));
+    partners[sending].go_away(0);
   }
   EXPECT_EQ(awaited(refused), "not sent: the stream was reset, with error 7");
+}
+
+TEST_F(Http2Partners, AResetLeavesACallUnknownEvenIfItSaysThatItWasRefused) {
+  const auto& refused = post();
+  ASSERT_TRUE(has_heard(0, 1));
+  partners[0].reset(1, Http2Error::kRefusedStream);
+  EXPECT_EQ(awaited(refused), "unknown: " + Bytes(Client::kClosedOnReuse));
   const auto& reset = post();
-  ASSERT_TRUE(has_heard(0, 5));
-  partners[0].reset(9, Http2Error::kInternal);
+  ASSERT_TRUE(has_heard(0, 2));
+  partners[0].reset(3, Http2Error::kInternal);
   EXPECT_EQ(awaited(reset), "unknown: the stream was reset, with error 2");
 }
 
