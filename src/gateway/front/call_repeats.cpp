@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 #include <ctime>
+#include <utility>
 
 #include "common/exchange/call_key.h"
 #include "common/exchange/siblings.h"
@@ -34,6 +35,23 @@ std::optional<ByteView> declared_key_header(const GuestSpec& spec, const Request
   return std::nullopt;
 }
 
+// A server may take two keys for none.
+bool has_rival_keys(const Request& call, ByteView name) {
+  size_t keys = 0;
+  for (ByteView rest = call.headers; const auto header = http::take_header(rest);)
+    keys += header->is(name) && !header->value.empty();
+  return keys > 1;
+}
+
+// And an empty one too.
+void drop_empty_lines(Bytes& headers, ByteView name) {
+  const Bytes given = std::exchange(headers, {});
+  for (ByteView rest = given; const auto header = http::take_header(rest);) {
+    if (!header->value.empty() || !header->is(name))
+      http::append_header(headers, header->name, header->value);
+  }
+}
+
 // Servers that have a header of their own often take nothing but a UUID.
 Bytes as_uuid(const Digest& key) {
   return fmt::format("{:08x}-{:04x}-4{:03x}-8{:03x}-{:012x}", key.high >> 32,
@@ -59,8 +77,9 @@ bool has_own_key(const Request& call) {
 
 bool may_send_again(const GuestSpec& spec, const Request& call, VirtualTime made) {
   if (is_idempotent(call.method)) return true;
-  return made >= spec.idempotent_since.value &&
-         (has_own_key(call) || declared_key_header(spec, call));
+  if (made < spec.idempotent_since.value) return false;
+  const std::optional<ByteView> declared = declared_key_header(spec, call);
+  return declared ? !has_rival_keys(call, *declared) : has_own_key(call);
 }
 
 Duration repeat_window(const GuestSpec& spec, const Request& call, VirtualTime made) {
@@ -80,7 +99,9 @@ void add_call_keys(const GuestSpec& spec, const Call& call, Bytes& headers) {
     http::append_header(headers, IdempotentOrigin::kUsualHeader, quoted_call_key(call.key));
   }
   const std::optional<ByteView> declared = declared_key_header(spec, call.request);
-  if (declared && !http::find_header(headers, *declared))
+  if (!declared) return;
+  if (http::find_header(headers, *declared)) drop_empty_lines(headers, *declared);
+  if (!http::find_header(headers, *declared))
     http::append_header(headers, *declared, own ? Bytes(*own) : as_uuid(call.key));
 }
 

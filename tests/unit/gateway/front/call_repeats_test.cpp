@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "platform/http/headers.h"
 #include "platform/http/idempotent_origin.h"
 
 namespace tercet::front {
@@ -17,6 +18,19 @@ TEST(CallRepeats, AreSafeByMethodByTheGuestsKeyOrByDeclaration) {
     EXPECT_TRUE(may_send_again(spec, {method, "https://keyed.test/pay"}));
     EXPECT_TRUE(may_send_again(spec, {method, "https://bank.test/", "idempotency-key: 1\r\n"}));
   }
+}
+
+TEST(CallRepeats, HaveExactlyOneKeyInTheDeclaredHeader) {
+  const GuestSpec spec{.idempotent_origins = {{"https://bank.test=Request-Id"}}};
+  for (Bytes headers : {"Request-Id: \r\n", "request-id:\r\nRequest-Id: \r\n"}) {
+    const Bytes given = headers;
+    const Call call{1s, {"POST", "https://bank.test/", given}, {1, 2}};
+    EXPECT_TRUE(may_send_again(spec, call.request));
+    add_call_keys(spec, call, headers);
+    EXPECT_EQ(http::find_header(headers, "request-id"), "00000000-0000-4002-8000-000000000001");
+  }
+  EXPECT_FALSE(
+      may_send_again(spec, {"POST", "https://bank.test/", "Request-Id: 1\r\nRequest-Id: 2\r\n"}));
 }
 
 TEST(CallRepeats, AreNotSafeByADeclarationThatCameAfterTheCall) {
