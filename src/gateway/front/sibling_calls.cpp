@@ -14,6 +14,7 @@
 #include "common/model/token_mark.h"
 #include "gateway/front/call_repeats.h"
 #include "gateway/front/client_origin.h"
+#include "gateway/front/guest_prefix.h"
 #include "gateway/front/idempotency_key.h"
 #include "gateway/front/outbound_caller.h"
 #include "gateway/front/result_headers.h"
@@ -210,6 +211,7 @@ class SiblingCalls::SiblingCall {
 
     Bytes headers = headers_of_result(
         response, [](const http::Header& header) { return header.is("idempotent-replayed"); });
+    rewrite_locations(headers, callee_, with_siblings_origin);
     // The guest is told only of what may be its own repeat. See PlacedCall::take_outcome().
     if (answer.reply.replayed && has_own_key_ && (!is_repeat_ || response.status >= 400))
       http::append_header(headers, "Idempotent-Replayed", "true");

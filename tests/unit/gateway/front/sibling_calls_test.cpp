@@ -64,6 +64,17 @@ class SiblingCallsTest : public testing::Test {
   std::optional<http::OwnedResponse> result;
 };
 
+TEST_F(SiblingCallsTest, ARedirectToTheCalleesOwnOriginLeadsBackToIt) {
+  for (const auto& [given, wanted] : {std::pair{"http://books/a?b", "http://books.tercet/a?b"},
+                                      {"http://books.2/a", "http://books.tercet/a"},
+                                      {"http://books.test/a", "http://books.test/a"},
+                                      {"/a", "/a"}}) {
+    place();
+    reply({303, fmt::format("Location: {}\r\n", given)});
+    EXPECT_EQ(std::exchange(result, {}).value().headers, fmt::format("Location: {}\r\n", wanted));
+  }
+}
+
 TEST_F(SiblingCallsTest, ARefusalIsTheResultOnlyIfNoOtherSendingCanHaveArrived) {
   place();
   answer({.verdict = gateway::Verdict::kUnavailable});
