@@ -67,8 +67,18 @@ Result<std::unique_ptr<Archiver>> Archiver::open(cluster::Context context,
   }
   for (const Error& error : (*store)->unread_annexes())
     context.log(error.message + ", so this archiver lacks what that had, unless its set has it");
+  // Its guests name their set, and would wait for that one for ever.
+  const Catalog& catalog = (*store)->catalog();
+  if (catalog.peers() && catalog.peers()->set != self.set &&
+      std::ranges::any_of(catalog.successions(),
+                          [](const auto& each) { return !each.second.runs.empty(); })) {
+    return fail(
+        "its folder has guests of the set {0}, and a set cannot be renamed. Give it --set {0}, or "
+        "an empty --data-dir",
+        catalog.peers()->set);
+  }
   // A set never shrinks, or the last of three would vouch alone for what only the others had.
-  if (const uint32_t size = (*store)->catalog().set_size(); size > self.set_size) {
+  if (const uint32_t size = catalog.set_size(); size > self.set_size) {
     context.log(fmt::format("its folder is of a set of {0}, so it takes --set-size {0}", size));
     self.set_size = size;
   }

@@ -2,6 +2,7 @@
 
 #include "archiver/core/missed_stops.h"
 #include "cluster/records/past_page.h"
+#include "common/base/check.h"
 
 namespace tercet::archive {
 
@@ -27,6 +28,7 @@ AskForRegister::Answer RegisterKeeper::grant(const AskForRegister& asked, const 
 OfferRegister::Answer RegisterKeeper::store(const OfferRegister& offer, const SetView& view) {
   const StoreRegister& sent = offer.sent;
   const RegisterCopy& own = kept().copy;
+  if (own.is_foreign_to(sent.copy)) return {view, kept().promised, {}, std::nullopt, own.keepers};
   const bool follows =
       sent.after ? *sent.after == own.mark && !own.may_be_behind : sent.copy.mark >= own.mark;
   std::optional<RegisterDigests> draft;
@@ -56,15 +58,17 @@ std::optional<RegisterDigests> RegisterKeeper::patch_draft(const OfferRegister& 
 // A confirmed change is on most of the set. So if this one has lost its copy, it vouches for the
 // newest of its peers only if no such majority can have done without those that vouch.
 void RegisterKeeper::learn(std::vector<KeptRegister> peers, size_t set_size) {
-  size_t vouching = 0;
+  const RegisterCopy& own = kept().copy;
   RegisterCopy* newest = nullptr;
   for (KeptRegister& peer : peers) {
     if (peer.promised > kept().promised) store_.record(ClaimRegister{.term = peer.promised});
-    vouching += peer.copy.vouches();
+    if (peer.copy.is_foreign_to(own)) continue;
     if (!newest || peer.copy.mark > newest->mark) newest = &peer.copy;
   }
   if (!newest || !newest->exists()) return;
-  const RegisterCopy& own = kept().copy;
+  const size_t vouching = std::ranges::count_if(peers, [&](const KeptRegister& peer) {
+    return peer.copy.vouches() && !peer.copy.is_foreign_to(*newest);
+  });
   const bool vouches = own.vouches() || vouching + archive_quorum(set_size) > set_size;
   if (newest->mark <= own.mark && vouches == own.vouches()) return;
   RegisterCopy learned = newest->mark > own.mark ? *newest : own;
@@ -74,6 +78,7 @@ void RegisterKeeper::learn(std::vector<KeptRegister> peers, size_t set_size) {
 
 // Only what differs is recorded.
 void RegisterKeeper::replace_with(RegisterCopy whole) {
+  TERCET_CHECK(!whole.is_foreign_to(kept().copy));
   const auto missed = find_missed_stops(kept().copy, whole);
   const RegisterEntries entries = std::exchange(whole.entries, {});
   whole.entries = changes_between(kept().copy.entries, entries);

@@ -37,6 +37,16 @@ bool lists_token(const WithdrawnRecord& record, const std::string& hash) {
   return hash != kClosedToCallers && record.has_withdrawn(print_of_token(hash));
 }
 
+// Under another seal key, as in a new site, no print of a secret matches. A state is then known to
+// have the present secret only if it is later than every withdrawal of that name.
+bool may_be_replaced(const WithdrawnRecord& record, const SettingPrint& secret, WallTime state) {
+  const auto is_later = [&](const WithdrawnRecord::KnownSetting& known) {
+    return known.is_withdrawn && known.print.slot == secret.slot &&
+           std::cmp_greater(known.version, state.time_since_epoch() / 1ms);
+  };
+  return !record.find(secret) && std::ranges::any_of(record.settings, is_later);
+}
+
 // What takes a withdrawn token's place. Only the very guest that was opened to all is left open.
 std::string present_token(const WithdrawnRecord& record, GuestId guest) {
   const WithdrawnRecord::LastToken& last = record.token;
@@ -334,6 +344,8 @@ Outcome<> Withdrawals::apply(const Tenant& tenant, const std::string& name,
   // All else changes by way of the log. But after a lost site even a continuation may lack its end.
   const std::optional<BackupSource>& file = deployment.file;
   const auto is_withdrawn = [&](const GuestSecret& secret) {
+    if (deployment.as_of && may_be_replaced(record, print_of(secret), *deployment.as_of))
+      return true;
     return record.has_withdrawn(print_of(secret)) &&
            !(file && file->given_secrets.contains(secret.label()));
   };

@@ -4,6 +4,8 @@
 #include <unordered_set>
 
 #include "cluster/records/past_page.h"
+#include "cluster/records/withdrawn_record.h"
+#include "common/base/codec.h"
 #include "controller/state/damaged_records.h"
 #include "protocol/archive/register_patch.h"
 
@@ -59,6 +61,20 @@ void fill_gaps(RegisterCopy& copy, const RegisterCopy& other) {
   std::ranges::inplace_merge(entries, first_added, {}, &RegisterEntry::key);
 }
 
+// Each register may have seen withdrawals from a guest of one name.
+void merge_withdrawals(RegisterCopy& copy, const RegisterCopy& other) {
+  for (const auto& [key, value] : other.entries) {
+    if (!key.starts_with(cluster::keys::kWithdrawn)) continue;
+    const auto own = std::ranges::lower_bound(copy.entries, key, {}, &RegisterEntry::key);
+    if (own == copy.entries.end() || own->key != key) continue;
+    auto merged = decode<cluster::WithdrawnRecord>(own->value->view());
+    const auto theirs = decode<cluster::WithdrawnRecord>(value->view());
+    if (!merged || !theirs) continue;
+    merged->merge(*theirs);
+    own->value = SharedBytes(encode(*merged));
+  }
+}
+
 // The file may have been used, so neither it nor the archive is known to lack nothing.
 bool void_final_backup(cluster::SuccessionRecord& record) {
   if (!record.final_backup || !record.final_backup->successor.empty()) return false;
@@ -80,16 +96,12 @@ void void_final_backups_in(SharedBytes& page) {
 
 }  // namespace
 
-bool have_common_origin(const RegisterCopy& one, const RegisterCopy& other) {
-  return std::ranges::find_first_of(one.origins, other.origins) != one.origins.end();
-}
-
 RegisterCopy choose_register(RegisterCopies copies) {
   const RegisterCopy& own = copies.own;
   std::erase_if(copies.archivers, [](const RegisterCopy& copy) { return !copy.exists(); });
   std::ranges::sort(copies.archivers, std::greater(), &RegisterCopy::mark);
   const auto newest = std::ranges::find_if(copies.archivers, [&](const RegisterCopy& copy) {
-    return !own.exists() || have_common_origin(own, copy);
+    return !own.exists() || own.has_origin_of(copy);
   });
 
   const bool is_behind = newest != copies.archivers.end() && newest->mark > own.mark;
@@ -99,8 +111,9 @@ RegisterCopy choose_register(RegisterCopies copies) {
   if (newest != copies.archivers.end() && newest->mark == own.mark) fill_gaps(chosen, *newest);
 
   for (RegisterCopy& other : copies.archivers) {
-    if (have_common_origin(chosen, other)) continue;
+    if (chosen.has_origin_of(other)) continue;
     if (other.may_be_behind) void_grants(other);
+    merge_withdrawals(chosen, other);
     fill_gaps(chosen, other);
     chosen.origins.insert(chosen.origins.end(), other.origins.begin(), other.origins.end());
   }
@@ -110,7 +123,7 @@ RegisterCopy choose_register(RegisterCopies copies) {
 bool is_vouched_for(const RegisterCopy& chosen, const std::string& keepers,
                     const std::vector<RegisterCopy>& copies, size_t set_size) {
   const size_t vouching = std::ranges::count_if(copies, [&](const RegisterCopy& copy) {
-    return copy.vouches() && copy.keepers == keepers && have_common_origin(copy, chosen);
+    return copy.vouches() && copy.keepers == keepers && copy.has_origin_of(chosen);
   });
   // One that has no copy at all has heard no peer with one, so it has merely never been sent it.
   return std::ranges::any_of(copies,

@@ -10,8 +10,6 @@ struct RegisterCopies {
   std::vector<archive::RegisterCopy> archivers;
 };
 
-bool have_common_origin(const archive::RegisterCopy& one, const archive::RegisterCopy& other);
-
 // The copy with the highest mark of those that share an origin with `own`, or of all if `own` does
 // not exist. It gets the records that only unrelated registers have: that of a lost site whose
 // archivers have joined, and what etcd was given while it had no archivers.

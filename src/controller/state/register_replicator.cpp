@@ -5,7 +5,6 @@
 #include "common/base/hash.h"
 #include "common/base/probe.h"
 #include "controller/policy/timings.h"
-#include "controller/state/register_choice.h"
 
 namespace tercet::controller {
 
@@ -145,6 +144,7 @@ bool RegisterReplicator::are_most(const ArchiverSets::Set& set,
 bool RegisterReplicator::has_granted(const std::string& set) const {
   const auto found = sets_.find(set);
   return found != sets_.end() && parts_.was_read(found->second) &&
+         !awaits_foreign_copy(found->second) &&
          are_most(found->second, [](const Peer& peer) { return peer.granted.has_value(); });
 }
 
@@ -181,6 +181,30 @@ std::string RegisterReplicator::choose_keepers(const RegisterCopy& chosen) const
   return best == sets_.end() ? std::string() : best->first;
 }
 
+// The first answers may lack the newest copy of a foreign register, or every copy of it.
+bool RegisterReplicator::awaits_foreign_copy(const ArchiverSets::Set& set) const {
+  const cluster::RegisterRecord& label = parts_.records.label();
+  const RegisterCopy own{.mark = {label.term}, .origins = label.origins};
+  bool has_one = false, may_hear_more = false;
+  for (const ArchiverAddress& member : set.members) {
+    const Peer& peer = peers_.at(member);
+    has_one |= peer.is_foreign || (peer.granted && peer.granted->is_foreign_to(own));
+    may_hear_more |= !peer.granted && !peer.was_silent;
+  }
+  return has_one && may_hear_more;
+}
+
+// A foreign register may lack confirmed changes, unless most of its keepers have shown it.
+void RegisterReplicator::doubt_foreign_minorities(RegisterCopies& copies) const {
+  for (RegisterCopy& copy : copies.archivers) {
+    if (!copy.is_foreign_to(copies.own)) continue;
+    const auto has_it = [&](const Peer& peer) {
+      return peer.granted && peer.granted->has_origin_of(copy);
+    };
+    copy.may_be_behind |= !are_most(sets_.at(copy.keepers), has_it);
+  }
+}
+
 void RegisterReplicator::weigh_grants() {
   std::map<std::string, std::vector<RegisterCopy>> granted;
   for (const auto& [name, set] : sets_) {
@@ -195,13 +219,14 @@ void RegisterReplicator::weigh_grants() {
   RegisterCopies copies{parts_.records.whole()};
   // A copy of another register counts only beside those of its own keepers.
   std::erase_if(granted, [&](const auto& set) {
-    return copies.own.exists() && std::ranges::any_of(set.second, [&](const RegisterCopy& copy) {
-             return copy.exists() && !have_common_origin(copy, copies.own) &&
-                    !has_granted(copy.keepers);
-           });
+    return std::ranges::any_of(set.second, [&](const RegisterCopy& copy) {
+      return copy.is_foreign_to(copies.own) && !claimed_sets_.contains(copy.keepers) &&
+             !has_granted(copy.keepers);
+    });
   });
   for (const auto& [name, each] : granted)
     copies.archivers.insert(copies.archivers.end(), each.begin(), each.end());
+  doubt_foreign_minorities(copies);
   const bool was_kept =
       parts_.records.label().is_kept ||
       (!copies.own.exists() && std::ranges::any_of(copies.archivers, &RegisterCopy::exists));
@@ -256,7 +281,10 @@ void RegisterReplicator::send_changes(const ArchiverAddress& archiver) {
   offer.sent.site = cluster::site_id(parts_.mirror);
   ask(archiver, offer,
       [this, sent = offer.sent.copy.mark](Peer& peer, archive::OfferRegister::Answer answer) {
-        if (answer.promised > term_) return begin_claim(answer.promised);
+        // Only a claim reads the other register, and merges it.
+        peer.is_foreign = answer.foreign_keepers.has_value();
+        if (answer.promised > term_ || (peer.is_foreign && sets_.contains(*answer.foreign_keepers)))
+          return begin_claim(std::max(answer.promised, term_));
         peer.draft = std::move(answer.draft);
         peer.stored = answer.mark == sent && !peer.draft ? std::optional(sent) : std::nullopt;
         if (!peer.stored && !peer.draft) peer.ask_at = context_.loop.now() + timings::kEtcdRetry;

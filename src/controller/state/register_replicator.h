@@ -15,6 +15,7 @@
 #include "cluster/archive/register_reading.h"
 #include "controller/state/archiver_sets.h"
 #include "controller/state/register.h"
+#include "controller/state/register_choice.h"
 
 namespace tercet::controller {
 
@@ -68,7 +69,8 @@ class RegisterReplicator {
     RealTime ask_at;
     std::optional<archive::RegisterCopy> granted;  // Until its set has been claimed.
     bool was_silent = false;
-    archive::SetView view;  // That came with its last answer.
+    bool is_foreign = false;  // It has refused a change, since its copy is of another register.
+    archive::SetView view;    // That came with its last answer.
     std::optional<archive::RegisterMark> stored;
     std::optional<archive::RegisterDigests> draft;  // See OfferRegister.
   };
@@ -91,6 +93,8 @@ class RegisterReplicator {
   bool are_most(const ArchiverSets::Set& set, const std::function<bool(const Peer&)>& holds) const;
   bool has_granted(const std::string& set) const;
   std::string choose_keepers(const archive::RegisterCopy& chosen) const;
+  bool awaits_foreign_copy(const ArchiverSets::Set& set) const;
+  void doubt_foreign_minorities(RegisterCopies& copies) const;
   void weigh_grants();
   void ask_again_if_views_differ();
   void send_changes(const ArchiverAddress& archiver);

@@ -12,6 +12,7 @@
 // register_patch.h for how two copies are compared.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -49,6 +50,13 @@ struct RegisterCopy {
 
   bool exists() const { return mark.term > 0; }
   bool vouches() const { return exists() && !may_be_behind; }
+  bool has_origin_of(const RegisterCopy& other) const {
+    return std::ranges::find_first_of(origins, other.origins) != origins.end();
+  }
+  // It is another register, so neither may replace the other. Only a leader can merge them.
+  bool is_foreign_to(const RegisterCopy& other) const {
+    return exists() && other.exists() && !has_origin_of(other);
+  }
   TERCET_FIELDS(mark, keepers, origins, entries, may_be_behind)
 };
 
@@ -126,7 +134,9 @@ struct OfferRegister {
     uint64_t promised = 0;
     RegisterMark mark;
     std::optional<RegisterDigests> draft;  // While that still differs.
-    TERCET_FIELDS(view, promised, mark, draft)
+    // If the archiver has refused because its copy is foreign, the keepers that the copy names.
+    std::optional<std::string> foreign_keepers;
+    TERCET_FIELDS(view, promised, mark, draft, foreign_keepers)
   };
   StoreRegister sent;
   RegisterDigests whole;

@@ -5,6 +5,8 @@
 #include "cluster/records/keys.h"
 #include "cluster/records/past_page.h"
 #include "cluster/records/register_records.h"
+#include "cluster/records/withdrawn_record.h"
+#include "common/base/codec.h"
 
 namespace tercet::controller {
 namespace {
@@ -46,6 +48,18 @@ TEST(RegisterChoice, AnOldEtcdKeepsNothingThatTheNewestCopyLacks) {
   const RegisterCopy old = copy_of("one", {1, 900}, {token("ann", "stolen"), token("bob", "gone")});
   const RegisterCopy newest = copy_of("one", {2, 5}, {token("ann", "fresh")});
   EXPECT_THAT(hashes_in(choose_register({old, {old, newest}})), ElementsAre("fresh"));
+}
+
+TEST(RegisterChoice, TwoRegistersKeepTheWithdrawalsOfBothFromOneName) {
+  const auto withdrawal = [](uint64_t value) -> archive::RegisterEntry {
+    const cluster::WithdrawnRecord record{.settings = {{value, true, {1, value}}}};
+    return {cluster::keys::kWithdrawn + "ann/till", SharedBytes(encode(record))};
+  };
+  const RegisterCopy chosen = choose_register(
+      {copy_of("new", {1, 1}, {withdrawal(2)}), {copy_of("lost", {1, 1}, {withdrawal(1)})}});
+  const auto record = decode<cluster::WithdrawnRecord>(chosen.entries.at(0).value->view()).value();
+  EXPECT_TRUE(record.has_withdrawn({1, 1}));
+  EXPECT_TRUE(record.has_withdrawn({1, 2}));
 }
 
 TEST(RegisterChoice, AnEtcdThatIsAheadStands) {
