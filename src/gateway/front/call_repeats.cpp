@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 #include <ctime>
+#include <utility>
 
 #include "common/exchange/call_key.h"
 #include "common/exchange/siblings.h"
@@ -21,6 +22,23 @@ bool is_safe_method(ByteView method) {
 
 bool is_idempotent(ByteView method) {
   return is_safe_method(method) || method == "PUT" || method == "DELETE";
+}
+
+// A server may take two keys for none.
+bool has_rival_keys(const Request& call, ByteView name) {
+  size_t keys = 0;
+  for (ByteView rest = call.headers; const auto header = http::take_header(rest);)
+    keys += header->is(name) && !header->value.empty();
+  return keys > 1;
+}
+
+// And an empty one too.
+void drop_empty_lines(Bytes& headers, ByteView name) {
+  const Bytes given = std::exchange(headers, {});
+  for (ByteView rest = given; const auto header = http::take_header(rest);) {
+    if (!header->value.empty() || !header->is(name))
+      http::append_header(headers, header->name, header->value);
+  }
 }
 
 // Servers that have a header of their own often take nothing but a UUID.
@@ -49,8 +67,9 @@ bool has_own_key(const Request& call) {
 bool may_send_again(const GuestSpec& spec, const AllowedOrigins& origins, const Request& call,
                     VirtualTime made) {
   if (is_idempotent(call.method)) return true;
-  return made >= spec.idempotent_since.value &&
-         (has_own_key(call) || origins.key_header_for(call.target));
+  if (made < spec.idempotent_since.value) return false;
+  const std::optional<ByteView> declared = origins.key_header_for(call.target);
+  return declared ? !has_rival_keys(call, *declared) : has_own_key(call);
 }
 
 Duration repeat_window(const GuestSpec& spec, const AllowedOrigins& origins, const Request& call,
@@ -71,7 +90,9 @@ void add_call_keys(const AllowedOrigins& origins, const Call& call, Bytes& heade
     http::append_header(headers, IdempotentOrigin::kUsualHeader, quoted_call_key(call.key));
   }
   const std::optional<ByteView> declared = origins.key_header_for(call.request.target);
-  if (declared && !http::find_header(headers, *declared))
+  if (!declared) return;
+  if (http::find_header(headers, *declared)) drop_empty_lines(headers, *declared);
+  if (!http::find_header(headers, *declared))
     http::append_header(headers, *declared, own ? Bytes(*own) : as_uuid(call.key));
 }
 

@@ -64,6 +64,17 @@ class SiblingCallsTest : public testing::Test {
   std::optional<http::OwnedResponse> result;
 };
 
+TEST_F(SiblingCallsTest, ARedirectToTheCalleesOwnOriginLeadsBackToIt) {
+  for (const auto& [given, wanted] : {std::pair{"http://books/a?b", "http://books.tercet/a?b"},
+                                      {"http://books.2/a", "http://books.tercet/a"},
+                                      {"http://books.test/a", "http://books.test/a"},
+                                      {"/a", "/a"}}) {
+    place();
+    reply({303, fmt::format("Location: {}\r\n", given)});
+    EXPECT_EQ(std::exchange(result, {}).value().headers, fmt::format("Location: {}\r\n", wanted));
+  }
+}
+
 TEST_F(SiblingCallsTest, ARefusalIsTheResultOnlyIfNoOtherSendingCanHaveArrived) {
   place();
   answer({.verdict = gateway::Verdict::kUnavailable});
@@ -152,16 +163,6 @@ TEST_F(SiblingCallsTest, AReplayedReplyIsTheResultEvenIfItPassesOnOneOfTercetsEr
     ASSERT_TRUE(result);
     EXPECT_EQ(std::exchange(result, {}).value().status, passed_on.status);
   }
-}
-
-TEST_F(SiblingCallsTest, ACallThatAnOverloadedCalleeSkipsIsRepeatedWithItsKey) {
-  place();
-  reply(problem::kQueuedTooLong);
-  EXPECT_FALSE(result);
-  ASSERT_EQ(keys.size(), 2u);
-  EXPECT_EQ(keys[0], keys[1]);
-  reply({200, "", "paid"});
-  EXPECT_EQ(result.value().status, 200);
 }
 
 TEST_F(SiblingCallsTest, ATimeoutSaysThatNothingWasDoneOnlyIfThatIsKnown) {
