@@ -10,6 +10,16 @@ constexpr Duration kLongestRereading = 90min;
 // Longer than a change of gateway takes.
 constexpr Duration kTimeToRecoverLog = 3s;
 
+// A guest that starts while its set has a member too many is assigned them all. From format 6 on,
+// the one too many takes no part, so a quorum goes by the set's size.
+size_t quorum_for(const Guest& guest, const ArchiverSets& archivers) {
+  const size_t assigned = guest.assignment().archivers.size();
+  if (!archive::goes_by_quorum(guest.assignment().format)) return archive_quorum(assigned);
+  const std::map<std::string, ArchiverSets::Set> sets = archivers.sets();
+  const auto set = sets.find(guest.record.spec.archive.value.set);
+  return archive_quorum(set == sets.end() ? assigned : std::min(assigned, set->second.size));
+}
+
 }  // namespace
 
 bool ArchiveWait::is_needed(const Guest& guest, const ArchiverSets& archivers) {
@@ -58,8 +68,8 @@ void ArchiveWait::ask() {
   const bool has_no_log =
       is_halted(*guest) || (!had_log_ && guest->report && now - began_ > kTimeToRecoverLog);
   using enum archive::CopyState;
-  const bool has_heard_most =
-      copies_.size() >= archive_quorum(guest->assignment().archivers.size());
+  quorum_ = quorum_for(*guest, archivers_);
+  const bool has_heard_most = copies_.size() >= quorum_;
   if (has_no_log && has_heard_most && (has_copy(kSound) || !has_copy(kBeingRead)))
     return finish(has_copy(kSound) || !has_copy(kDamaged) ? End::kNoLog : End::kBehind);
   if (now - last_read_at_ > kTimeToCatchUp || now - began_ > kLongestRereading)
@@ -87,9 +97,8 @@ void ArchiveWait::on_answer(const std::string& archiver,
   if (answer && answer->copy.state == archive::CopyState::kBeingRead)
     last_read_at_ = context_.loop.now();
   ++(answer && answer->has_caught_up ? caught_up_ : behind_);
-  const size_t quorum = archive_quorum(polls_.size());
-  if (caught_up_ == quorum) return finish(End::kCaughtUp);
-  if (behind_ + quorum <= polls_.size()) return;
+  if (caught_up_ == quorum_) return finish(End::kCaughtUp);
+  if (behind_ + quorum_ <= polls_.size()) return;
   if (ended_) return finish(End::kBehind);
   if (behind_ + caught_up_ < polls_.size()) return;
   polls_.clear();

@@ -57,6 +57,7 @@ class ArchiveWait {
   const std::unique_ptr<Timer> next_round_ = context_.loop.make_timer([this] { ask(); });
   // One for each archiver, so that a silent one holds nothing up.
   std::vector<std::unique_ptr<archive::ArchiverPoll>> polls_;
+  size_t quorum_ = 0;
   size_t caught_up_ = 0;
   size_t behind_ = 0;
 };
