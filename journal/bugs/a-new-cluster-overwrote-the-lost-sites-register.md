@@ -9,6 +9,6 @@ In a second scene the keepers were lost, and another set joined a few seconds af
 
 **Fix.** An archiver never replaces its copy by a foreign one, and asserts that. It refuses the leader's change, and the leader claims again. That claim waits for every member that answers, and merges. A foreign register that most of its keepers have not shown may be behind, so its tokens are void. Withdrawals for one name are united.
 
-**What remains.** By reading, two pages of packed records with the same key are not united. That needs both clusters to have stopped guests of one tenant.
+**What it missed.** See [a later copy of a register](a-later-copy-of-the-register-was-overwritten.md), [folders of the last release](folders-of-the-last-release-were-never-read.md) and [packed withdrawals](merged-registers-hid-packed-withdrawals.md).
 
 **Test.** `new_sites.AnotherRegister.*`, `new_sites.AnotherSet.one_that_has_outlived_the_keepers_is_read_though_it_joins_late` and `RegisterChoice.TwoRegistersKeepTheWithdrawalsOfBothFromOneName`

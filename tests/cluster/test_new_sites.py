@@ -3,8 +3,10 @@
 import shutil
 import subprocess
 
-from harness import PATIENCE, Cluster, uuid7, wait_until
+from fake_s3 import BucketTest
+from harness import PATIENCE, TERCET, Cluster, uuid7, wait_until
 from sites import SiteTest
+from test_rolling_upgrade import LAST_RELEASE
 
 ARCHIVERS = ("a1", "a2", "a3")
 
@@ -57,7 +59,64 @@ class AnotherRegister(NewSite):
         self.restore_site()
 
 
+class FoldersOfTheLastRelease(NewSite):
+    def test_they_are_read_though_the_new_cluster_has_claimed_their_set(self):
+        cluster = self.start(nodes_build=LAST_RELEASE, hosts=3, archivers=3)
+        self.as_ann("status")
+        cluster.deploy("till", "payments", "--archive=all")
+        self.pay()
+        self.await_archived()
+        self.lose_site()
+        self.programs |= {node: str(TERCET) for node in self.programs if node[0] != "e"}
+        saved = (cluster.folder / "archive").rename(cluster.folder / "saved")
+        self.open_new_site(*ARCHIVERS)
+        self.succeed("token", "bob", "--out", cluster.folder / "bob.json")
+
+        self.end(*ARCHIVERS)
+        shutil.rmtree(cluster.folder / "archive")
+        saved.rename(cluster.folder / "archive")
+        self.launch(*ARCHIVERS)
+        self.restore_site()
+        self.assertEqual(self.as_ann("status").returncode, 0)
+
+
+class ACopyFromS3(BucketTest, NewSite):
+    def test_the_surviving_folder_is_merged_with_it_and_not_overwritten(self):
+        cluster = self.cluster
+        self.succeed("token", "ann", "--out", cluster.folder / "ann.json")
+        self.await_copy()
+        self.bucket.failure = lambda method, _: method == "PUT" and 403
+        cluster.deploy("till", "payments", "--archive=all")
+        self.pay()
+        self.await_archived()
+        self.lose_site()
+        saved = self.archive_of("a1").rename(cluster.folder / "saved")
+        self.open_new_site("a1")
+        self.succeed("token", "bob", "--out", cluster.folder / "bob.json")
+
+        self.end("a1")
+        shutil.rmtree(self.archive_of("a1"))
+        saved.rename(self.archive_of("a1"))
+        self.launch("a1")
+        self.restore_site()
+
+
 class AnotherSet(NewSite):
+    def test_a_member_too_many_does_not_hold_up_a_stop(self):
+        cluster = self.start(hosts=3, archivers=6)
+        self.end(*self.commands)
+        for part in ("etcd", "hosts", "archive"):
+            shutil.rmtree(cluster.folder / part)
+        self.open_new_site(*ARCHIVERS)
+        self.await_counting()
+        self.succeed("token", "ann", "--out", cluster.folder / "ann.json")
+        self.end("a3")
+        self.launch("a4", flags=["--set=set1"])
+        cluster.deploy("till", "payments")
+        self.pay()
+        self.assertEqual(len(cluster.guest("till")["archive"]["archivers"]), 4)
+        self.succeed("stop", "till", "--yes")
+
     def test_one_that_has_outlived_the_keepers_is_read_though_it_joins_late(self):
         others = ("a4", "a5", "a6")
         cluster = self.start(hosts=3, archivers=6)

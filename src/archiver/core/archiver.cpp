@@ -285,7 +285,7 @@ void Archiver::take_states(std::vector<PeerState> states) {
   std::vector<KeptRegister> registers;
   registers.reserve(states.size());
   for (PeerState& state : states) registers.push_back(std::move(state.kept_register));
-  register_.learn(std::move(registers), site_->own_set().size);
+  register_.learn(std::move(registers), site_->own_set().size, site_->site());
   // Without the stop, a seal would be kept for good, and be handed back to the peers.
   for (const PeerState& state : states) {
     for (const GuestId id : state.stopped) {

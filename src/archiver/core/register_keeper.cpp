@@ -3,6 +3,7 @@
 #include "archiver/core/missed_stops.h"
 #include "cluster/records/past_page.h"
 #include "common/base/check.h"
+#include "protocol/archive/register_origins.h"
 
 namespace tercet::archive {
 
@@ -28,7 +29,11 @@ AskForRegister::Answer RegisterKeeper::grant(const AskForRegister& asked, const 
 OfferRegister::Answer RegisterKeeper::store(const OfferRegister& offer, const SetView& view) {
   const StoreRegister& sent = offer.sent;
   const RegisterCopy& own = kept().copy;
-  if (own.is_foreign_to(sent.copy)) return {view, kept().promised, {}, std::nullopt, own.keepers};
+  if (need_merging(own, sent.copy)) {
+    const RegisterCopy& awaited = own.is_foreign_to(sent.copy) ? own : sent.copy;
+    return {view, kept().promised, {}, std::nullopt, awaited.keepers};
+  }
+  if (lacks_former_site(sent.copy, sent.site)) return {view, kept().promised};
   const bool follows =
       sent.after ? *sent.after == own.mark && !own.may_be_behind : sent.copy.mark >= own.mark;
   std::optional<RegisterDigests> draft;
@@ -41,6 +46,12 @@ OfferRegister::Answer RegisterKeeper::store(const OfferRegister& offer, const Se
     }
   }
   return {view, kept().promised, own.mark, std::move(draft)};
+}
+
+bool RegisterKeeper::lacks_former_site(const RegisterCopy& copy, const std::string& site) const {
+  return std::ranges::any_of(store_.catalog().sites(), [&](const auto& each) {
+    return each.first != site && !covers_site(copy.origins, each.first, each.second.revision);
+  });
 }
 
 // Whichever leader began the draft, its digests say whether it is now this one's copy.
@@ -57,17 +68,18 @@ std::optional<RegisterDigests> RegisterKeeper::patch_draft(const OfferRegister& 
 
 // A confirmed change is on most of the set. So if this one has lost its copy, it vouches for the
 // newest of its peers only if no such majority can have done without those that vouch.
-void RegisterKeeper::learn(std::vector<KeptRegister> peers, size_t set_size) {
+void RegisterKeeper::learn(std::vector<KeptRegister> peers, size_t set_size,
+                           const std::string& site) {
   const RegisterCopy& own = kept().copy;
   RegisterCopy* newest = nullptr;
   for (KeptRegister& peer : peers) {
     if (peer.promised > kept().promised) store_.record(ClaimRegister{.term = peer.promised});
-    if (peer.copy.is_foreign_to(own)) continue;
+    if (need_merging(peer.copy, own) || lacks_former_site(peer.copy, site)) continue;
     if (!newest || peer.copy.mark > newest->mark) newest = &peer.copy;
   }
   if (!newest || !newest->exists()) return;
   const size_t vouching = std::ranges::count_if(peers, [&](const KeptRegister& peer) {
-    return peer.copy.vouches() && !peer.copy.is_foreign_to(*newest);
+    return peer.copy.vouches() && !need_merging(peer.copy, *newest);
   });
   const bool vouches = own.vouches() || vouching + archive_quorum(set_size) > set_size;
   if (newest->mark <= own.mark && vouches == own.vouches()) return;
@@ -78,7 +90,7 @@ void RegisterKeeper::learn(std::vector<KeptRegister> peers, size_t set_size) {
 
 // Only what differs is recorded.
 void RegisterKeeper::replace_with(RegisterCopy whole) {
-  TERCET_CHECK(!whole.is_foreign_to(kept().copy));
+  TERCET_CHECK(!need_merging(whole, kept().copy));
   const auto missed = find_missed_stops(kept().copy, whole);
   const RegisterEntries entries = std::exchange(whole.entries, {});
   whole.entries = changes_between(kept().copy.entries, entries);

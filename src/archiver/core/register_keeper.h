@@ -22,9 +22,11 @@ class RegisterKeeper {
   OfferRegister::Answer store(const OfferRegister& offer, const SetView& view);
   // What each of its peers keeps. This one may have lost a promise or a change with its disk. Only
   // a copy that is newer than its own needs entries.
-  void learn(std::vector<KeptRegister> peers, size_t set_size);
+  void learn(std::vector<KeptRegister> peers, size_t set_size, const std::string& site);
 
  private:
+  // Storing a register deletes the records of format 5, so a leader must have read those first.
+  bool lacks_former_site(const RegisterCopy& copy, const std::string& site) const;
   std::optional<RegisterDigests> patch_draft(const OfferRegister& offer);
   void replace_with(RegisterCopy whole);
   void act_on(const RegisterEntry& entry);

@@ -30,6 +30,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       past_(context, register_, start.past_limits),
       replicator_(context, {mirror, chain_, state_, archivers_, register_,
                             std::bind_front(&Format5Records::was_read, &format5_),
+                            std::bind_front(&Format5Records::read_former_sites, &format5_),
                             start.expects_archivers, start.trusts_etcd}),
       health_(std::bind_front(&FailureDetector::status_of, &detector), state_.fleet()),
       defragmenter_(context, state_, health_),

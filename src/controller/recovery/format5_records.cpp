@@ -4,6 +4,7 @@
 #include "cluster/records/rebuilt_lineage.h"
 #include "common/base/json.h"
 #include "controller/policy/timings.h"
+#include "protocol/archive/register_origins.h"
 
 namespace tercet::controller {
 
@@ -115,19 +116,17 @@ void Format5Records::ask_archivers() {
   if (context_.loop.now() < next_poll_) return;
   next_poll_ = context_.loop.now() + timings::kEtcdRetry;
   for (const auto& [name, set] : parts_.archivers.sets()) {
-    if (was_read(set)) continue;
     for (const ArchiverAddress& member : set.members) {
-      if (told_.contains(member) || polls_.contains(member)) continue;
-      const auto on_end = [this, member, set = set](auto answers) {
+      const Store::Revision registered = parts_.mirror.get(keys::kArchivers + member.id).modified;
+      if ((told_.contains(member) && told_.at(member) == registered) || polls_.contains(member))
+        continue;
+      const auto on_end = [this, member, registered, set = set](auto answers) {
         const auto ended = polls_.extract(member);
         if (answers.empty()) return;
         const bool was_read_before = was_read(set);
-        told_[member] = std::move(answers.front().second);
-        if (was_read_before || !was_read(set)) return;
-        std::vector<archive::SiteRecords> sites;
-        for (auto& [archiver, copies] : told_)
-          std::ranges::move(std::exchange(copies, {}), std::back_inserter(sites));
-        read_sites(std::move(sites));
+        told_[member] = registered;
+        for (archive::SiteRecords& site : answers.front().second) note_site(std::move(site));
+        if (!was_read_before && was_read(set)) read_sites();
       };
       polls_[member] = archive::ArchiverPoll::ask(context_.loop, context_.network, {member},
                                                   archive::AskFormerSites{},
@@ -136,18 +135,54 @@ void Format5Records::ask_archivers() {
   }
 }
 
-void Format5Records::read_sites(std::vector<archive::SiteRecords> sites) {
-  // An archiver that was down has an older copy of a site.
-  std::ranges::sort(sites, [](const auto& one, const auto& other) {
-    return std::tuple(one.site, other.revision, one.guests.size()) <
-           std::tuple(other.site, one.revision, other.guests.size());
-  });
-  sites.erase(std::ranges::unique(sites, {}, &archive::SiteRecords::site).begin(), sites.end());
-  std::ranges::sort(sites, std::greater(), &archive::SiteRecords::written);
+// An archiver that was down has an older copy of a site.
+void Format5Records::note_site(archive::SiteRecords site) {
+  const auto [known, is_first] = sites_.try_emplace(site.site, site);
+  archive::SiteRecords& had = known->second;
+  if (is_first ||
+      std::pair(site.revision, had.guests.size()) <= std::pair(had.revision, site.guests.size())) {
+    return;
+  }
+  if (site.revision > had.revision) {
+    for (const auto& [name, succession] : had.guests) unlisted_.insert(succession);
+  }
+  had = std::move(site);
+}
+
+bool Format5Records::is_unread(const archive::SiteRecords& site) const {
+  return !archive::covers_site(parts_.records.label().origins, site.site, site.revision);
+}
+
+std::vector<std::string> Format5Records::read_former_sites() {
+  std::vector<std::string> origins;
+  for (const auto& [id, site] : sites_) {
+    if (is_unread(site))
+      origins.push_back(archive::origin_of_site(id, site.revision, context_.loop.random_bytes(8)));
+  }
+  if (!origins.empty()) read_sites();
+  return origins;
+}
+
+void Format5Records::read_sites() {
+  std::vector<const archive::SiteRecords*> sites;
+  for (const auto& [id, site] : sites_) {
+    sites.push_back(&site);
+    for (const auto& [name, succession] : site.guests) unlisted_.erase(succession);
+  }
+  std::ranges::stable_sort(sites, std::greater(), &archive::SiteRecords::written);
 
   is_reading_ = true;
+  for (const GuestId id : std::exchange(unlisted_, {})) {
+    const auto record = parts_.successions.find(id);
+    if (record && record->is_live() && record->guest == GuestId{}) parts_.successions.give_up(id);
+  }
   std::set<std::string> of_later_sites;
-  for (const archive::SiteRecords& site : sites) {
+  for (const archive::SiteRecords* each : sites) {
+    const archive::SiteRecords& site = *each;
+    if (!is_unread(site)) {
+      for (const auto& [key, value] : site.records) of_later_sites.insert(key);
+      continue;
+    }
     for (const auto& [name, succession] : site.guests) {
       const std::string mark = fmt::format("{}{}/{}", kRestoredSites, site.site, succession);
       if (parts_.successions.find(succession) || parts_.successions.find_missing(name) ||

@@ -28,6 +28,9 @@ class Format5Records {
 
   // Whether most of that set have told of their former sites.
   bool was_read(const ArchiverSets::Set& set) const;
+  // Reads the former sites that the register's origins do not cover, and returns an origin for
+  // each. Requires: this leader has claimed the register, so that no other copy replaces it.
+  std::vector<std::string> read_former_sites();
   // By guest and witness, the lineages that are later than those of an old etcd.
   const auto& remembered() const { return remembered_; }
 
@@ -36,7 +39,9 @@ class Format5Records {
   void read_etcd();
   void read_record(const std::string& key, const Bytes& value);
   void ask_archivers();
-  void read_sites(std::vector<archive::SiteRecords> sites);
+  void note_site(archive::SiteRecords site);
+  bool is_unread(const archive::SiteRecords& site) const;
+  void read_sites();
   void read_lasting(const std::string& key, const Bytes& value);
   Bytes with_next_version(const std::optional<Bytes>& present, ByteView printed) const;
   void write_succession(GuestId id, const cluster::SuccessionRecord& record);
@@ -50,7 +55,10 @@ class Format5Records {
   bool are_deleted_ = false;
   std::map<GuestId, std::map<std::string, Lineage>> remembered_;
   std::map<ArchiverAddress, std::unique_ptr<archive::ArchiverPoll>> polls_;
-  std::map<ArchiverAddress, std::vector<archive::SiteRecords>> told_;
+  // With the revision at which it had registered. A later process may have another folder.
+  std::map<ArchiverAddress, Store::Revision> told_;
+  std::map<std::string, archive::SiteRecords> sites_;  // The latest copy of each.
+  std::set<GuestId> unlisted_;  // Successions that only an older copy of a site has listed.
   RealTime next_poll_;
 };
 

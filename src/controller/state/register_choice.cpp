@@ -4,9 +4,9 @@
 #include <unordered_set>
 
 #include "cluster/records/past_page.h"
-#include "cluster/records/withdrawn_record.h"
-#include "common/base/codec.h"
 #include "controller/state/damaged_records.h"
+#include "controller/state/register_merge.h"
+#include "protocol/archive/register_origins.h"
 #include "protocol/archive/register_patch.h"
 
 namespace tercet::controller {
@@ -61,20 +61,6 @@ void fill_gaps(RegisterCopy& copy, const RegisterCopy& other) {
   std::ranges::inplace_merge(entries, first_added, {}, &RegisterEntry::key);
 }
 
-// Each register may have seen withdrawals from a guest of one name.
-void merge_withdrawals(RegisterCopy& copy, const RegisterCopy& other) {
-  for (const auto& [key, value] : other.entries) {
-    if (!key.starts_with(cluster::keys::kWithdrawn)) continue;
-    const auto own = std::ranges::lower_bound(copy.entries, key, {}, &RegisterEntry::key);
-    if (own == copy.entries.end() || own->key != key) continue;
-    auto merged = decode<cluster::WithdrawnRecord>(own->value->view());
-    const auto theirs = decode<cluster::WithdrawnRecord>(value->view());
-    if (!merged || !theirs) continue;
-    merged->merge(*theirs);
-    own->value = SharedBytes(encode(*merged));
-  }
-}
-
 // The file may have been used, so neither it nor the archive is known to lack nothing.
 bool void_final_backup(cluster::SuccessionRecord& record) {
   if (!record.final_backup || !record.final_backup->successor.empty()) return false;
@@ -94,6 +80,26 @@ void void_final_backups_in(SharedBytes& page) {
   page = SharedBytes(cluster::print_page(*entries));
 }
 
+void take_in(RegisterCopy& chosen, RegisterCopy& other) {
+  // If both went on from one copy, each may have withdrawn what the other still grants.
+  const bool have_common_past = chosen.has_origin_of(other);
+  if (have_common_past) {
+    void_grants(chosen);
+    // A new line begins, or the cuts of `other` would count against this register's own copies.
+    chosen.origins.push_back(archive::cut_after(chosen, {}));
+  }
+  if (have_common_past || other.may_be_behind) void_grants(other);
+  fill_gaps(chosen, other);
+  unite_records(chosen, other);
+
+  std::vector<std::string> origins = other.origins;
+  if (!origins.empty()) origins.push_back(archive::cut_after(other, {}));
+  std::erase_if(origins, [&](const std::string& origin) {
+    return std::ranges::count(chosen.origins, origin) > 0;
+  });
+  chosen.origins.insert(chosen.origins.begin(), origins.begin(), origins.end());
+}
+
 }  // namespace
 
 RegisterCopy choose_register(RegisterCopies copies) {
@@ -101,7 +107,7 @@ RegisterCopy choose_register(RegisterCopies copies) {
   std::erase_if(copies.archivers, [](const RegisterCopy& copy) { return !copy.exists(); });
   std::ranges::sort(copies.archivers, std::greater(), &RegisterCopy::mark);
   const auto newest = std::ranges::find_if(copies.archivers, [&](const RegisterCopy& copy) {
-    return !own.exists() || own.has_origin_of(copy);
+    return !archive::need_merging(own, copy);
   });
 
   const bool is_behind = newest != copies.archivers.end() && newest->mark > own.mark;
@@ -111,11 +117,7 @@ RegisterCopy choose_register(RegisterCopies copies) {
   if (newest != copies.archivers.end() && newest->mark == own.mark) fill_gaps(chosen, *newest);
 
   for (RegisterCopy& other : copies.archivers) {
-    if (chosen.has_origin_of(other)) continue;
-    if (other.may_be_behind) void_grants(other);
-    merge_withdrawals(chosen, other);
-    fill_gaps(chosen, other);
-    chosen.origins.insert(chosen.origins.end(), other.origins.begin(), other.origins.end());
+    if (archive::need_merging(chosen, other)) take_in(chosen, other);
   }
   return chosen;
 }

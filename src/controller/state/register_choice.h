@@ -11,8 +11,8 @@ struct RegisterCopies {
 };
 
 // The copy with the highest mark of those that share an origin with `own`, or of all if `own` does
-// not exist. It gets the records that only unrelated registers have: that of a lost site whose
-// archivers have joined, and what etcd was given while it had no archivers.
+// not exist. It is merged with the copies that it cannot replace, such as those of a lost site
+// whose archivers have joined, and gets what etcd was given while it had no archivers.
 archive::RegisterCopy choose_register(RegisterCopies copies);
 
 // Whether `chosen` is sure to have every confirmed change, by the copies of most of its keepers.

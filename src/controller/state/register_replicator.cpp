@@ -5,6 +5,7 @@
 #include "common/base/hash.h"
 #include "common/base/probe.h"
 #include "controller/policy/timings.h"
+#include "protocol/archive/register_origins.h"
 
 namespace tercet::controller {
 
@@ -20,6 +21,7 @@ void RegisterReplicator::advance() {
   if (term_ == 0 && (known_term > 0 || format_rules::has_register(parts_.state.format())))
     begin_claim(known_term);
   weigh_grants();
+  take_in_former_sites();
   ask_again_if_views_differ();
   for (const auto& [name, set] : sets_) {
     for (const ArchiverAddress& member : set.members)
@@ -184,11 +186,12 @@ std::string RegisterReplicator::choose_keepers(const RegisterCopy& chosen) const
 // The first answers may lack the newest copy of a foreign register, or every copy of it.
 bool RegisterReplicator::awaits_foreign_copy(const ArchiverSets::Set& set) const {
   const cluster::RegisterRecord& label = parts_.records.label();
-  const RegisterCopy own{.mark = {label.term}, .origins = label.origins};
+  const RegisterCopy own{.mark = {label.term, parts_.records.mark().revision},
+                         .origins = label.origins};
   bool has_one = false, may_hear_more = false;
   for (const ArchiverAddress& member : set.members) {
     const Peer& peer = peers_.at(member);
-    has_one |= peer.is_foreign || (peer.granted && peer.granted->is_foreign_to(own));
+    has_one |= peer.is_foreign || (peer.granted && archive::need_merging(*peer.granted, own));
     may_hear_more |= !peer.granted && !peer.was_silent;
   }
   return has_one && may_hear_more;
@@ -199,7 +202,7 @@ void RegisterReplicator::doubt_foreign_minorities(RegisterCopies& copies) const 
   for (RegisterCopy& copy : copies.archivers) {
     if (!copy.is_foreign_to(copies.own)) continue;
     const auto has_it = [&](const Peer& peer) {
-      return peer.granted && peer.granted->has_origin_of(copy);
+      return peer.granted && peer.granted->vouches() && peer.granted->has_origin_of(copy);
     };
     copy.may_be_behind |= !are_most(sets_.at(copy.keepers), has_it);
   }
@@ -214,15 +217,26 @@ void RegisterReplicator::weigh_grants() {
       if (const auto& copy = peers_.at(member).granted) copies.push_back(*copy);
     }
   }
+  foreign_keepers_.clear();
   if (granted.empty()) return;
 
   RegisterCopies copies{parts_.records.whole()};
-  // A copy of another register counts only beside those of its own keepers.
+  // A copy of another register counts only beside those of its own keepers. If those are not
+  // listed, the set goes on without that member, provided that the others are most.
+  const auto is_stray = [&](const RegisterCopy& copy) {
+    return copy.is_foreign_to(copies.own) && !sets_.contains(copy.keepers);
+  };
+  for (auto& [name, each] : granted) {
+    const auto counts = [&](const Peer& peer) { return peer.granted && !is_stray(*peer.granted); };
+    if (are_most(sets_.at(name), counts)) std::erase_if(each, is_stray);
+  }
   std::erase_if(granted, [&](const auto& set) {
-    return std::ranges::any_of(set.second, [&](const RegisterCopy& copy) {
+    const auto waiting = std::ranges::find_if(set.second, [&](const RegisterCopy& copy) {
       return copy.is_foreign_to(copies.own) && !claimed_sets_.contains(copy.keepers) &&
              !has_granted(copy.keepers);
     });
+    if (waiting != set.second.end()) foreign_keepers_ = waiting->keepers;
+    return waiting != set.second.end();
   });
   for (const auto& [name, each] : granted)
     copies.archivers.insert(copies.archivers.end(), each.begin(), each.end());
@@ -230,6 +244,9 @@ void RegisterReplicator::weigh_grants() {
   const bool was_kept =
       parts_.records.label().is_kept ||
       (!copies.own.exists() && std::ranges::any_of(copies.archivers, &RegisterCopy::exists));
+  const bool has_parted = std::ranges::any_of(copies.archivers, [&](const RegisterCopy& copy) {
+    return copy.has_origin_of(copies.own) && archive::need_merging(copy, copies.own);
+  });
   RegisterCopy chosen = choose_register(std::move(copies));
   const std::string keepers = awaited_keepers_ = choose_keepers(chosen);
   if (granted.empty() || (!granted.contains(keepers) && !claimed_sets_.contains(keepers))) return;
@@ -245,7 +262,13 @@ void RegisterReplicator::weigh_grants() {
         "no archiver has the register whole, so tenants' tokens are void: `tercet token` gives new "
         "ones");
     void_grants(chosen);
-    chosen.origins.push_back(to_hex(context_.loop.random_bytes(8)));
+    if (!chosen.origins.empty())
+      chosen.origins.push_back(archive::cut_after(chosen, context_.loop.random_bytes(8)));
+  }
+  if (has_parted) {
+    context_.log(
+        "an archiver has changes that the register had lost. They are merged, and tenants' tokens "
+        "are void: `tercet token` gives new ones");
   }
   // Under other credentials the same id is another node.
   std::erase_if(chosen.entries, [&](const archive::RegisterEntry& entry) {
@@ -267,6 +290,16 @@ void RegisterReplicator::weigh_grants() {
       peers_.at(member).reading.reset();
     }
   }
+}
+
+// An archiver that has a former site's records stores only a register whose origins cover those.
+void RegisterReplicator::take_in_former_sites() {
+  if (claimed_sets_.empty()) return;
+  const std::vector<std::string> read = parts_.read_former_sites();
+  if (read.empty()) return;
+  RegisterCopy whole = parts_.records.whole();
+  whole.origins.insert(whole.origins.begin(), read.begin(), read.end());
+  parts_.records.adopt(whole, term_);
 }
 
 // Storing.
@@ -368,7 +401,8 @@ bool RegisterReplicator::is_without_archivers() const {
 
 std::string RegisterReplicator::explain_wait() const {
   const std::string& named = parts_.records.label().keepers;
-  const std::string& keepers = awaited_keepers_.empty() ? named : awaited_keepers_;
+  const std::string& own_keepers = awaited_keepers_.empty() ? named : awaited_keepers_;
+  const std::string& keepers = foreign_keepers_.empty() ? own_keepers : foreign_keepers_;
   if (!claimed_sets_.empty() && !parts_.records.has_committed_label())
     return "the leader is still bringing etcd up to date from the archivers' register";
   if (sets_.empty()) {

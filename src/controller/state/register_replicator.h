@@ -29,6 +29,8 @@ class RegisterReplicator {
     Register& records;
     // A claimed set forgets what it kept under format 5, so that must have been read.
     std::function<bool(const ArchiverSets::Set&)> was_read;
+    // Reads what the register still lacks of that, and returns the origins that say so.
+    std::function<std::vector<std::string>()> read_former_sites;
     // False if the operator has said that the cluster has none. See ControllerOptions.
     bool expects_archivers;
     // This process has seen an earlier leader hold the register, so etcd has not gone back since.
@@ -69,7 +71,7 @@ class RegisterReplicator {
     RealTime ask_at;
     std::optional<archive::RegisterCopy> granted;  // Until its set has been claimed.
     bool was_silent = false;
-    bool is_foreign = false;  // It has refused a change, since its copy is of another register.
+    bool is_foreign = false;  // It has refused a change, since its copy must be merged first.
     archive::SetView view;    // That came with its last answer.
     std::optional<archive::RegisterMark> stored;
     std::optional<archive::RegisterDigests> draft;  // See OfferRegister.
@@ -96,6 +98,7 @@ class RegisterReplicator {
   bool awaits_foreign_copy(const ArchiverSets::Set& set) const;
   void doubt_foreign_minorities(RegisterCopies& copies) const;
   void weigh_grants();
+  void take_in_former_sites();
   void ask_again_if_views_differ();
   void send_changes(const ArchiverAddress& archiver);
   void count_confirmations();
@@ -110,7 +113,8 @@ class RegisterReplicator {
   std::map<ArchiverAddress, Peer> peers_;
   uint64_t term_ = 0;  // Zero while it only looks whether a cluster of format 5 has a register.
   std::string awaited_keepers_;
-  std::set<std::string> claimed_sets_;                      // In this term.
+  std::string foreign_keepers_;         // Of another register, if the claim waits for them.
+  std::set<std::string> claimed_sets_;  // In this term.
   std::map<std::string, archive::RegisterMark> confirmed_;  // By set.
   bool has_met_register_ = false;                           // On an archiver.
   bool is_claimed_ = false;

@@ -7,6 +7,7 @@
 #include "cluster/records/register_records.h"
 #include "cluster/records/withdrawn_record.h"
 #include "common/base/codec.h"
+#include "protocol/archive/register_origins.h"
 
 namespace tercet::controller {
 namespace {
@@ -62,6 +63,96 @@ TEST(RegisterChoice, TwoRegistersKeepTheWithdrawalsOfBothFromOneName) {
   EXPECT_TRUE(record.has_withdrawn({1, 2}));
 }
 
+// The register that a leader makes from a copy that may be behind.
+RegisterCopy going_on_from(RegisterCopy copy, archive::RegisterMark mark) {
+  copy.origins.push_back(archive::cut_after(copy, "random"));
+  copy.mark = mark;
+  return copy;
+}
+
+archive::RegisterEntry succession(uint64_t id, uint64_t generation,
+                                  cluster::SuccessionRecord::Stage stage) {
+  const cluster::SuccessionRecord record{
+      .tenant = "ann", .guest = {id}, .generation = generation, .stage = stage};
+  return {cluster::keys::succession({id}), SharedBytes(print_record(record))};
+}
+
+TEST(RegisterChoice, ACopyThatWentPastTheOneThatWasClaimedIsMergedOnce) {
+  using enum cluster::SuccessionRecord::Stage;
+  const RegisterCopy from_s3 =
+      copy_of("one", {4, 90}, {succession(1, 0, kLive), succession(2, 0, kLive)});
+  const RegisterCopy survivor =
+      copy_of("one", {4, 97},
+              {succession(1, 0, kEnded), succession(2, 0, kEnded), succession(3, 0, kLive)});
+  RegisterCopy own = going_on_from(from_s3, {5, 10});
+  own.entries.at(1) = succession(2, 1, kLive);
+  EXPECT_FALSE(archive::need_merging(own, from_s3));
+  EXPECT_TRUE(archive::need_merging(own, survivor));
+
+  const RegisterCopy chosen = choose_register({own, {own, survivor}});
+  EXPECT_THAT(chosen.entries, ElementsAre(is(succession(1, 0, kEnded)), is(succession(2, 1, kLive)),
+                                          is(succession(3, 0, kLive))));
+  for (const RegisterCopy& copy : {from_s3, survivor, own})
+    EXPECT_FALSE(archive::need_merging(chosen, copy));
+}
+
+TEST(RegisterChoice, ALaterCopyOfAMergedRegisterIsMergedTooAndVoidsItsTokens) {
+  const RegisterCopy early = copy_of("lost", {2, 5}, {token("ann", "stolen")});
+  const RegisterCopy late = copy_of("lost", {2, 6}, {token("ann", ""), token("bob", "unsure")});
+  RegisterCopy own = choose_register({copy_of("new", {1, 1}, {}), {early}});
+  own.mark = {3, 1};
+  EXPECT_THAT(hashes_in(choose_register({own, {early}})), ElementsAre("stolen"));
+  EXPECT_THAT(hashes_in(choose_register({own, {late}})), ElementsAre("", ""));
+}
+
+TEST(RegisterChoice, AnyTwoLinesOfOneRegisterNeedNoSecondMerge) {
+  const RegisterCopy root = copy_of("one", {1, 5}, {});
+  const RegisterCopy first = going_on_from(root, {2, 5});
+  const RegisterCopy later = copy_of("one", {3, 1}, {});
+  const std::vector<RegisterCopy> all{{},
+                                      root,
+                                      first,
+                                      later,
+                                      going_on_from(first, {3, 2}),
+                                      going_on_from(later, {4, 1}),
+                                      copy_of("other", {2, 9}, {}),
+                                      choose_register({copy_of("other", {2, 9}, {}), {root}})};
+  for (const RegisterCopy& own : all) {
+    for (const RegisterCopy& one : all) {
+      for (const RegisterCopy& other : all) {
+        RegisterCopy chosen = choose_register({own, {one, other}});
+        if (!chosen.exists()) continue;
+        chosen.mark = {9, 1};
+        for (const RegisterCopy& copy : {own, one, other})
+          EXPECT_FALSE(archive::need_merging(chosen, copy)) << testing::PrintToString(copy.origins);
+      }
+    }
+  }
+}
+
+TEST(RegisterChoice, PagesOfOneKeyKeepTheRecordsOfBoth) {
+  const std::string key = cluster::keys::kPastStops + "ann/1";
+  const RegisterCopy own = going_on_from(copy_of("one", {1, 1}, {page(key, {1, 2})}), {2, 1});
+  EXPECT_THAT(choose_register({own, {copy_of("one", {1, 2}, {page(key, {1, 3})})}}).entries,
+              ElementsAre(is(page(key, {1, 2, 3}))));
+}
+
+TEST(RegisterChoice, PackedWithdrawalsFromOneNameAreUnitedInWhicheverPageIsRead) {
+  const auto packed = [](uint64_t value) -> archive::RegisterEntry {
+    const cluster::WithdrawnRecord record{.settings = {{value, true, {1, value}}}};
+    return {cluster::keys::kPastWithdrawals + "ann/" + std::to_string(value),
+            SharedBytes(cluster::print_page({{cluster::past_key_of("till"), encode(record)}}))};
+  };
+  const RegisterCopy chosen = choose_register(
+      {copy_of("new", {1, 1}, {packed(2)}), {copy_of("lost", {1, 1}, {packed(1)})}});
+  ASSERT_EQ(chosen.entries.size(), 2);
+  for (const auto& [key, value] : chosen.entries) {
+    const Bytes entry = cluster::parse_page(value->view()).value().at(0).value;
+    const auto record = decode<cluster::WithdrawnRecord>(ByteView(entry)).value();
+    EXPECT_TRUE(record.has_withdrawn({1, 1}) && record.has_withdrawn({1, 2})) << key;
+  }
+}
+
 TEST(RegisterChoice, AnEtcdThatIsAheadStands) {
   const RegisterCopy stored = copy_of("one", {2, 5}, {token("ann", "stolen")});
   const RegisterCopy ahead = copy_of("one", {2, 6}, {token("ann", "fresh")});
@@ -103,7 +194,7 @@ TEST(RegisterChoice, AnotherSitesRegisterIsMergedFromItsNewestCopyWhateverItsMar
   const RegisterCopy theirs = copy_of("two", {9, 1}, {token("ann", "theirs"), token("bob", "b")});
   const RegisterCopy chosen = choose_register({own, {stale, theirs}});
   EXPECT_THAT(hashes_in(chosen), ElementsAre("ours", "b"));
-  EXPECT_THAT(chosen.origins, ElementsAre("one", "two"));
+  EXPECT_THAT(chosen.origins, ElementsAre("two", archive::cut_after(theirs, {}), "one"));
 }
 
 TEST(RegisterChoice, ARegisterThatMayBeBehindGrantsNoTokenAndNoContinuation) {
