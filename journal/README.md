@@ -262,6 +262,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [What no gateway can know](what-no-gateway-can-know.md): the open bugs in which two runs look alike.
 - [A quiet guest on a starved gateway](a-quiet-guest-on-a-starved-gateway.md): where it waits.
 - [An upgrade changes no token](an-upgrade-changes-no-token.md)
+- [Turns for strangers' work](turns-for-strangers-work.md): why handshakes, unpacking and reports have their own threads, which serve tenants and origins in turn.
 
 ## Knowing that it works
 
@@ -320,3 +321,4 @@ The code and every check of it were written and run by models. Where an entry sa
 - [The faults that 0.2.0 admitted](the-faults-that-0.2.0-admitted.md): whether each of K1 to K105 is fixed or listed.
 - [What format 5 costs](what-format-5-costs.md): all its mends together, on a request's path.
 - [Tests changed at the limits](tests-changed-at-the-limits.md): second readers' verdicts on the tests that the work on speed and age changed.
+- [The known bugs of 0.3.0 today](the-known-bugs-of-0.3.0-today.md): whether each of 149 is fixed, a limit or open, and which test shows that.

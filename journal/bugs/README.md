@@ -34,6 +34,7 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [Stalls keep an overloaded guest's limit down](stalls-kept-a-limit-down.md)
 - [A lost zone under load starts a storm](a-lost-zone-under-load-starts-a-storm.md)
 - [A stalled gateway leaves an input's timing to two replicas](a-stalled-gateway-leaves-timing-to-two.md)
+- [A hashed key passes for a UUIDv7](a-hashed-key-passes-for-a-uuid.md)
 
 ## Mended in part
 
@@ -68,6 +69,7 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [A tenant's start took another's standby](a-start-took-anothers-standby.md): now only from a tenant with more guests. Still open in a full cluster.
 - [Silent bystanders held every reply for 0.6 s](silent-bystanders-held-every-reply.md)
 - [Stalls replaced healthy replicas](stalls-replaced-healthy-replicas.md)
+- [A webhook carried its guest's identity](a-webhook-carried-its-guests-identity.md)
 
 ## Disks and memory
 
@@ -399,6 +401,21 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [An archiver took a bundle that it could not read for none](an-unread-bundle-was-taken-for-none.md)
 - [A call that an overloaded guest skipped was not repeated](a-skipped-call-was-not-repeated.md)
 - [A gateway looked through all that it had passed on](a-gateway-looked-through-all-that-it-had-passed-on.md)
+- [A huge key hung the controller](a-huge-key-hung-the-controller.md)
+- [A killed rotation left a key without its certificate](a-killed-rotation-left-a-key-without-its-certificate.md)
+- [A merchant's answer stalled the gateway](a-merchants-answer-stalled-the-gateway.md)
+- [A new cluster overwrote the lost site's register](a-new-cluster-overwrote-the-lost-sites-register.md)
+- [A new site revived a replaced secret](a-new-site-revived-a-replaced-secret.md)
+- [A stream that HAProxy refused was charged again](a-refused-stream-was-charged-again.md)
+- [A renamed set stopped all its guests](a-renamed-set-stopped-its-guests.md)
+- [A sibling's redirect led to no host](a-siblings-redirect-led-to-no-host.md)
+- [A tenant's status took the leader's loop](a-tenants-status-took-the-leaders-loop.md)
+- [A call with an empty declared key was charged twice](an-empty-declared-key-was-charged-twice.md)
+- [Costly handshakes failed a neighbour's calls](costly-handshakes-failed-a-neighbours-calls.md)
+- [Held calls stalled the gateway](held-calls-stalled-the-gateway.md)
+- [Long settings wedged every leader](long-settings-wedged-every-leader.md)
+- [Many origins slowed the gateway](many-origins-slowed-the-gateway.md)
+- [Refused origins deposed the leader](refused-origins-deposed-the-leader.md)
 
 ## Bugs of 7e8ce1c3
 

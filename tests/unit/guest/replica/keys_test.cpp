@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "guest/keys/key_table.h"
@@ -262,6 +264,13 @@ TEST(Uuids, AreJudgedByEachOfTheirBytes) {
       ASSERT_EQ(stamp_of(key), expected) << at << " " << byte;
     }
   }
+}
+
+// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
+TEST(Uuids, OpenBugAreNotSeenInAHashOfTheSameForm) {
+  Driver driver("puppet");
+  const int status = count(driver, "c4ca4238-a0b9-7382-8dcc-509a6f75849b").status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "400");
 }
 
 TEST(Uuids, AreGoneOnceForgotten) {
