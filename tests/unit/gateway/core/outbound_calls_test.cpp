@@ -1,6 +1,7 @@
 #include "gateway/core/outbound_calls.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "common/base/codec.h"
 #include "common/exchange/unsent_call.h"
@@ -194,6 +195,18 @@ TEST_F(OutboundCallsTest, ResponsesThatStallAtOneOriginKeepNoOthersFromBeingRead
   calls->place(101, encode(Call{1s, {"GET", "http://bank/"}}));
   on_large[101](kMaxBody, [&] { read.push_back(101); });
   EXPECT_EQ(read.back(), 101u);
+}
+
+// An open bug, so the promise is expected to fail. This test fails once the bug is gone.
+TEST(ResponseRoom, OpenBugReadsALargeResponseThoughSixOtherOriginsStall) {
+  ResponseRoom room;
+  for (uint64_t call = 1; call <= 6; ++call)
+    room.await(call, "merchant" + std::to_string(call), kMaxLargeBody, [] {});
+  bool is_read = false;
+  room.await(7, "bank", kMaxLargeBody, [&] { is_read = true; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_read), "is_read");
+  room.occupy(1, 0);
+  EXPECT_TRUE(is_read);
 }
 
 TEST_F(OutboundCallsTest, AResultThatTheNextGatewayHasTakenLeavesItsRoom) {
