@@ -20,7 +20,7 @@ struct EtcdOptions {
   // For one call. After a failure the next member is used: a read is tried on each in turn, and a
   // commit, which may have taken effect, is left to its caller.
   Duration timeout = 2s;
-  // How often a member that serves watches is asked whether it is alive and has a leader.
+  // How often members are asked whether they are alive, have a leader and keep up: see watches.h.
   Duration probe_interval = 2s;
   size_t page_size = 1000;  // The most items of a listing fetched at a time.
   // A call that is unanswered for this long is also made of the next member: see hedged_call.h.

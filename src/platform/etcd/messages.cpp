@@ -51,8 +51,9 @@ struct WatchLine {
 };
 
 struct StatusResponse {
+  ResponseHeader header;
   std::string leader;
-  TERCET_FIELDS(leader)
+  TERCET_FIELDS(header, leader)
 };
 
 struct ErrorResponse {
@@ -183,9 +184,11 @@ Result<std::vector<Store::Item>> parse_watch_line(ByteView text) {
   return items;
 }
 
-bool status_names_leader(ByteView text) {
+Result<Store::Revision> parse_status(ByteView text) {
   const auto status = json::parse<StatusResponse>(text);
-  return status && !status->leader.empty() && status->leader != "0";
+  TERCET_TRY(status);
+  if (status->leader.empty() || status->leader == "0") return fail("the member has no leader");
+  return to_revision(status->header.revision);
 }
 
 std::string error_message(ByteView text) {

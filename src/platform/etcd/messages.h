@@ -35,8 +35,8 @@ Result<RangePage> parse_range(ByteView text);
 Result<Store::Outcome> parse_transaction(ByteView text);
 // One line of a watch's stream. An error if the watch is over.
 Result<std::vector<Store::Item>> parse_watch_line(ByteView text);
-// Whether a member's status names a leader.
-bool status_names_leader(ByteView text);
+// The revision that a member has applied. An error if its status names no leader.
+Result<Store::Revision> parse_status(ByteView text);
 // What an error response says.
 std::string error_message(ByteView text);
 

@@ -1,6 +1,6 @@
 #include "platform/etcd/watches.h"
 
-#include <set>
+#include <algorithm>
 
 #include "common/runtime/lifetime.h"
 #include "platform/etcd/messages.h"
@@ -86,17 +86,18 @@ std::unique_ptr<Store::Watch> Watches::open(const std::string& prefix, Store::Re
 
 void Watches::probe() {
   const RealTime now = loop_.now();
-  std::set<Members::Member> in_use;
-  for (const Watch* watch : live_) {
-    if (watch->is_open()) in_use.insert(watch->member);
-  }
-  for (const Members::Member member : in_use) {
+  const Store::Revision expected = std::exchange(reached_, 0);
+  if (live_.empty()) return;
+  probe_timer_->set(now + probe_interval_);
+  if (std::ranges::none_of(live_, &Watch::is_open)) return;
+  for (Members::Member member = 0; member < members_.count(); ++member) {
     members_.post(member, "/v3/maintenance/status", "{}", timeout_,
                   [=, this](const Result<ByteView>& status) {
-                    if (!status || !status_names_leader(*status)) break_those_on(member, now);
+                    const Result<Store::Revision> applied = status.and_then(parse_status);
+                    reached_ = std::max(reached_, applied.value_or(0));
+                    if (!applied || *applied < expected) break_those_on(member, now);
                   });
   }
-  if (!live_.empty()) probe_timer_->set(now + probe_interval_);
 }
 
 void Watches::break_those_on(Members::Member member, RealTime opened_before) {

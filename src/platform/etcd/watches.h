@@ -1,5 +1,9 @@
 // A watch's stream is silent both when nothing changes and when its member is paused or cut off.
-// So while there are watches, each member that serves one is asked now and then for its status.
+// So while there are watches, each member is asked now and then for its status.
+//
+// A member whose disk hangs answers that from memory, and names a leader. So it is also judged by
+// its progress: it must have reached what another had reached a round before. A stall of all
+// members together breaks no watch, since every node would then list its keys again.
 #pragma once
 
 #include <list>
@@ -29,6 +33,7 @@ class Watches {
   const Duration probe_interval_;
   std::unique_ptr<Timer> probe_timer_;
   std::list<Watch*> live_;
+  Store::Revision reached_ = 0;  // The highest that a member has shown since the last round began.
 };
 
 }  // namespace tercet::etcd
