@@ -12,4 +12,4 @@ We did not end the packing of stops in format 5. They would then have no bound d
 
 **Tests.** `RegisterChoice.AnEtcdWithoutARegisterAdds*` and `AnEtcdOfFormat5.RevivesNoGuestWhoseStopWasPackedAfterTheRoll`
 
-**Cost.** A claim that finds a gap collects the ids of all pages once. A stop that the register has dropped altogether [is still undone](an-etcd-of-format-5-revives-a-forgotten-stop.md).
+**Cost.** A claim that finds a gap collects the ids of all pages once. A stop that the register has dropped altogether needed [another fix](an-etcd-of-format-5-revives-a-forgotten-stop.md).

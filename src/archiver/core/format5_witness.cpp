@@ -13,6 +13,7 @@ namespace format5 = cluster::format5;
 
 constexpr Duration kWitnessPeriod = 100ms;
 constexpr size_t kMostWrittenBack = 16;  // Inside the store's limit on one transaction.
+constexpr const char* kPrunedStops = "/archiver/pruned-stops";
 
 }  // namespace
 
@@ -45,6 +46,7 @@ void Format5Witness::begin_site(const std::string& site) {
   for (const auto& [key, value] : known->second.records) {
     records_[key] = value;
     if (format5::is_lasting(key)) unconfirmed_.insert(key);
+    if (key == kPrunedStops) pruned_ = decode<PrunedStops>(ByteView(value)).value_or(PrunedStops{});
   }
   for (const auto& [name, succession] : known->second.guests) {
     if (mirror_.get(cluster::keys::kGuests + name).value) successions_[name] = succession;
@@ -53,6 +55,7 @@ void Format5Witness::begin_site(const std::string& site) {
 
 bool Format5Witness::follow_lasting(const Store::Item& item) {
   unconfirmed_.insert(item.key);
+  if (!item.value && item.key.starts_with(format5::kStopped)) note_pruned_stop(item.key);
   if (!item.value)
     return !item.key.starts_with(cluster::keys::kRevoked) && records_.erase(item.key) > 0;
   if (!format5::version_of(item.key, *item.value)) return false;
@@ -70,6 +73,7 @@ bool Format5Witness::follow_guest(const std::string& name) {
   const std::string key = "/archiver/lineage/" + name;
   if (!guest) return records_.erase(key) + successions_.erase(name) > 0;
 
+  recall_pruned_stop(*guest);
   const auto known = decode<KeptReplica>(ByteView(records_[key]));
   if (known && known->guest == guest->spec.id && !accounts_for(*guest, known->lineage)) {
     ahead_[name] = *known;
@@ -79,6 +83,24 @@ bool Format5Witness::follow_guest(const std::string& name) {
   }
   return std::exchange(successions_[name], succession_of(guest->spec)) !=
          succession_of(guest->spec);
+}
+
+// The record of a stop that was overruled is deleted too, but its guest has more forced recoveries.
+void Format5Witness::note_pruned_stop(const std::string& key) {
+  const auto known = records_.find(key);
+  if (known == records_.end()) return;
+  const auto stop = cluster::parse_record<format5::StoppedRecord>(known->second);
+  if (!stop) return;
+  pruned_.add(cluster::keys::id_at_end_of(key), stop->forced_recoveries);
+  records_[kPrunedStops] = encode(pruned_);
+}
+
+void Format5Witness::recall_pruned_stop(const cluster::GuestRecord& guest) {
+  const std::optional<uint64_t> forced_recoveries = pruned_.forced_recoveries_of(guest.spec.id);
+  if (!forced_recoveries || *forced_recoveries < guest.lineage.forced_recoveries) return;
+  const std::string key = format5::stop_key(guest.spec.tenant, guest.spec.id);
+  records_.try_emplace(key, cluster::print_record(format5::StoppedRecord{*forced_recoveries}));
+  unconfirmed_.insert(key);
 }
 
 void Format5Witness::record_site() {

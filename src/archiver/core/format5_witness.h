@@ -5,6 +5,7 @@
 // controller/recovery/format5_records.h.
 #pragma once
 
+#include "archiver/core/pruned_stops.h"
 #include "archiver/store/archive_store.h"
 #include "cluster/membership/mirror.h"
 
@@ -23,6 +24,8 @@ class Format5Witness {
   void begin_site(const std::string& site);
   bool follow_lasting(const Store::Item& item);
   bool follow_guest(const std::string& name);
+  void note_pruned_stop(const std::string& key);
+  void recall_pruned_stop(const cluster::GuestRecord& guest);
   void record_site();
   void tell_etcd();
 
@@ -35,6 +38,7 @@ class Format5Witness {
   std::map<std::string, GuestId> successions_;  // By name.
   std::set<std::string> unconfirmed_;           // etcd may lack these records.
   std::map<std::string, KeptReplica> ahead_;    // By name, those with an older lineage in etcd.
+  PrunedStops pruned_;                          // A copy is among `records_`.
   bool has_new_lineages_ = false;
   const std::unique_ptr<Timer> timer_;
 };

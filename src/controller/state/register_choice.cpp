@@ -4,6 +4,7 @@
 #include <unordered_set>
 
 #include "cluster/records/past_page.h"
+#include "common/base/hash.h"
 #include "controller/state/damaged_records.h"
 #include "protocol/archive/register_patch.h"
 
@@ -40,6 +41,25 @@ void drop_known_successions(const RegisterCopy& copy, std::vector<RegisterEntry>
     }
   }
   std::erase_if(gaps, [](const RegisterEntry& gap) { return !gap.value; });
+}
+
+// The register was made from a later state of that very etcd, so it once had each of these guests.
+// If it has lost one, and has packed stops of its tenant, then it has dropped that guest's stop.
+void drop_forgotten_guests(const RegisterCopy& copy, RegisterCopy& old_etcd) {
+  std::erase_if(old_etcd.entries, [&](const RegisterEntry& entry) {
+    if (!entry.key.starts_with(cluster::keys::kSuccessions)) return false;
+    const auto record = cluster::parse_record<cluster::SuccessionRecord>(entry.value->view());
+    if (!record || !record->is_live()) return false;
+    const std::string queue = cluster::keys::kPastStops + record->tenant + "/";
+    const auto page = std::ranges::lower_bound(copy.entries, queue, {}, &RegisterEntry::key);
+    return page != copy.entries.end() && page->key.starts_with(queue);
+  });
+}
+
+bool was_made_from(const RegisterCopy& copy, const std::string& site) {
+  return !site.empty() && std::ranges::any_of(copy.origins, [&](const std::string& origin) {
+    return origin.starts_with(first_origin(site, ""));
+  });
 }
 
 void fill_gaps(RegisterCopy& copy, const RegisterCopy& other) {
@@ -80,12 +100,16 @@ void void_final_backups_in(SharedBytes& page) {
 
 }  // namespace
 
+std::string first_origin(const std::string& site, ByteView random) {
+  return site + "/" + to_hex(random);
+}
+
 bool have_common_origin(const RegisterCopy& one, const RegisterCopy& other) {
   return std::ranges::find_first_of(one.origins, other.origins) != one.origins.end();
 }
 
 RegisterCopy choose_register(RegisterCopies copies) {
-  const RegisterCopy& own = copies.own;
+  RegisterCopy& own = copies.own;
   std::erase_if(copies.archivers, [](const RegisterCopy& copy) { return !copy.exists(); });
   std::ranges::sort(copies.archivers, std::greater(), &RegisterCopy::mark);
   const auto newest = std::ranges::find_if(copies.archivers, [&](const RegisterCopy& copy) {
@@ -94,6 +118,7 @@ RegisterCopy choose_register(RegisterCopies copies) {
 
   const bool is_behind = newest != copies.archivers.end() && newest->mark > own.mark;
   RegisterCopy chosen = is_behind ? *newest : own;
+  if (!own.exists() && was_made_from(chosen, copies.site)) drop_forgotten_guests(chosen, own);
   if (!own.exists()) fill_gaps(chosen, own);
   // The same mark, so they differ only by damage to etcd, or by what was written before a claim.
   if (newest != copies.archivers.end() && newest->mark == own.mark) fill_gaps(chosen, *newest);

@@ -8,7 +8,11 @@ namespace tercet::controller {
 struct RegisterCopies {
   archive::RegisterCopy own;
   std::vector<archive::RegisterCopy> archivers;
+  std::string site;  // The id of that etcd, which its copies share.
 };
+
+// For the register that is made from that site's etcd. See RegisterCopy::origins.
+std::string first_origin(const std::string& site, ByteView random);
 
 bool have_common_origin(const archive::RegisterCopy& one, const archive::RegisterCopy& other);
 

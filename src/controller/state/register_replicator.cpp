@@ -192,7 +192,8 @@ void RegisterReplicator::weigh_grants() {
   }
   if (granted.empty()) return;
 
-  RegisterCopies copies{parts_.records.whole()};
+  const std::string site = cluster::site_id(parts_.mirror);
+  RegisterCopies copies{.own = parts_.records.whole(), .site = site};
   // A copy of another register counts only beside those of its own keepers.
   std::erase_if(granted, [&](const auto& set) {
     return copies.own.exists() && std::ranges::any_of(set.second, [&](const RegisterCopy& copy) {
@@ -232,7 +233,7 @@ void RegisterReplicator::weigh_grants() {
     TERCET_PROBE("controller: etcd was behind the register");
     context_.log("etcd is behind the archivers' register, and is brought up to date");
   }
-  if (chosen.origins.empty()) chosen.origins = {to_hex(context_.loop.random_bytes(8))};
+  if (chosen.origins.empty()) chosen.origins = {first_origin(site, context_.loop.random_bytes(8))};
   chosen.keepers = keepers;
   parts_.records.adopt(chosen, term_);
   for (const auto& [name, each] : granted) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "archiver/core/missed_stops.h"
+#include "archiver/core/pruned_stops.h"
 #include "cluster/records/past_page.h"
 #include "controller/past/successions.h"
 #include "controller/policy/timings.h"
@@ -277,18 +278,35 @@ TEST_F(AnEtcdOfFormat5, RevivesNoGuestThatWasLatelyStoppedInTheRoll) {
   EXPECT_FALSE(is_revived_after(3, /*finishes_roll=*/false));
 }
 
-// These three are open bugs, so the promise is expected to fail.
-TEST_F(AnEtcdOfFormat5, OpenBugRevivesNoGuestWhoseStopWasForgottenAfterTheRoll) {
-  const bool is_revived = is_revived_after(kStopsToForget, /*finishes_roll=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_revived), "is_revived");
+TEST_F(AnEtcdOfFormat5, RevivesNoGuestWhoseStopWasForgottenAfterTheRoll) {
+  EXPECT_FALSE(is_revived_after(kStopsToForget, /*finishes_roll=*/true));
 }
 
-TEST_F(AnEtcdOfFormat5, OpenBugRevivesNoGuestWhoseStopWasForgottenInTheRoll) {
-  const bool is_revived = is_revived_after(kStopsToForget, /*finishes_roll=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_revived), "is_revived");
+TEST_F(AnEtcdOfFormat5, RevivesNoGuestWhoseStopWasForgottenInTheRoll) {
+  EXPECT_FALSE(is_revived_after(kStopsToForget, /*finishes_roll=*/false));
 }
 
-// Only its record tells a restore that the archive has every reply of a stopped guest.
+TEST_F(AnEtcdOfFormat5, KeepsAGuestThatRunsThoughManyWereStoppedAroundIt) {
+  start_till_in_a_roll();
+  const sim::Etcd::Copy copy = world.etcd.copy();
+  churn(kStopsToForget, "ann");
+  finish_roll();
+  churn(kStopsToForget, "ann");
+  EXPECT_TRUE(is_till_listed_under(copy));
+}
+
+TEST(PrunedStops, TakeOneRangeForEachRunOfIds) {
+  archive::PrunedStops stops;
+  for (const uint64_t id : {3, 5, 9, 4, 2}) stops.add({id}, 0);
+  stops.add({6}, 1);
+  EXPECT_EQ(stops.ranges.size(), 3u);
+  for (const uint64_t id : {2, 3, 4, 5, 9}) EXPECT_EQ(stops.forced_recoveries_of({id}), 0u);
+  for (const uint64_t id : {1, 7, 8, 10}) EXPECT_FALSE(stops.forced_recoveries_of({id}));
+  EXPECT_EQ(stops.forced_recoveries_of({6}), 1u);
+}
+
+// Only its record tells a restore that the archive has every reply of a stopped guest. This is an
+// open bug, so the promise is expected to fail.
 TEST_F(AForgottenStop, OpenBugHasItsRecordForAsLongAsItsArchive) {
   start_cluster(6);
   start_archivers();
