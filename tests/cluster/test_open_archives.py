@@ -5,10 +5,8 @@ import datetime
 import http.client
 import json
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import faults
-from going_back import GoingBack
 from harness import fresh_key, request, wait_until
 from open_bugs import demand, open_bug
 from tills import PAYMENT, TillTest
@@ -26,35 +24,6 @@ def happens_within(seconds, condition):
     while not (value := condition()) and time.monotonic() < deadline:
         time.sleep(0.1)
     return value
-
-
-class OldEtcd(GoingBack):
-    @open_bug
-    def test_the_repeat_of_a_payment_gets_no_final_refusal(self):
-        """One guest is newer than the copy of etcd, and another's token is."""
-        cluster = self.start(hosts=5)
-        cluster.deploy("older", "payments", "--on=h1,h2,h3", "--caller-token=first")
-        self.copy("etcd")
-        cluster.deploy("newer", "payments", "--on=h1,h4,h5")
-        (file := cluster.folder / "token").write_text("second")
-        cluster.run("caller-token", "older", file)
-        payments = {"newer": fresh_key(), "older": fresh_key() | {"Authorization": "Bearer second"}}
-        for name, headers in payments.items():
-            self.assertEqual(cluster.insist(name, "POST", "/transfer", PAYMENT, headers).status, 200)
-
-        def find_refusals():
-            replies = [try_to_pay(cluster, "g1", *payment) for payment in payments.items()]
-            return [reply.status for reply in replies if reply and reply.status in (401, 404)]
-
-        with ThreadPoolExecutor() as background:
-            # No leader can read the register meanwhile. With the archivers running, that takes about 0.3 s.
-            with faults.paused(cluster, "a1", "a2"):
-                cluster.kill("e1", "c1", "g1")
-                self.put_back("etcd")
-                up = background.submit(cluster.up)
-                refusals = happens_within(45, find_refusals)
-            up.result()
-        demand(not refusals, f"repeats of payments that were made got {refusals}")
 
 
 class Namesakes(TillTest):

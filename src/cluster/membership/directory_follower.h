@@ -25,6 +25,8 @@ class DirectoryFollower final : public Followed {
   void foresee(std::vector<Store::Item> records) override;
   Store::Revision revision() const override { return revision_; }
   RealTime listed_at() const { return source_ ? source_->listed_at() : RealTime::min(); }
+  // Like revision(), but a listing that changes nothing advances it too.
+  Store::Revision followed() const { return source_ ? source_->revision() : 0; }
 
   // Of the keys under keys::kRoutes that belong to no guest or gateway.
   bool has(const std::string& key) const { return marks_.contains(key); }

@@ -5,6 +5,7 @@
 
 #include "cluster/membership/record_checks.h"
 #include "cluster/records/keys.h"
+#include "cluster/records/register_records.h"
 #include "common/model/secret.h"
 #include "common/model/shard_choice.h"
 
@@ -42,6 +43,7 @@ GatewayAgent::GatewayAgent(Context context, GatewayRecord self, Handler handler)
                    [this] {
                      report_filter_.forget();
                      report_all();
+                     ask_for_vouch();
                    },
                .on_quiesce = [this](const Quiesce& order) { quiesce(order); },
                .on_let_go = [this](const LetGo& let_go) { hear(let_go); },
@@ -50,6 +52,10 @@ GatewayAgent::GatewayAgent(Context context, GatewayRecord self, Handler handler)
                    [this](const EnvKeys& keys) {
                      if (const auto readable = env_keys_.on_message(keys); !readable.empty())
                        follow(readable);
+                   },
+               .on_vouch =
+                   [this](const Vouch& vouch) {
+                     if (hear_vouch_) hear_vouch_(vouch.from);
                    }}),
       report_timer_(context_.loop.make_timer([this] { report_all(); })),
       marks_timer_(context_.loop.make_timer([this] { send_marks(); })),
@@ -92,6 +98,16 @@ void GatewayAgent::report_all() {
   for (const auto& [guest, owned] : owned_) {
     if (owned.phase == Phase::kDrained) uplink_.send(Quiesce{guest, owned.assignment.epoch});
   }
+}
+
+// A leader of the last release would close the link. It has no register to check etcd by, so its
+// election is all the word that it can give.
+void GatewayAgent::ask_for_vouch() {
+  if (!hear_vouch_ || !uplink_.accepted()) return;
+  const std::optional<FormatRange> formats = uplink_.formats_of_leader();
+  if (!formats) return;
+  if (format_rules::has_register(Format{formats->newest})) return uplink_.send(Vouch{});
+  hear_vouch_(uplink_.latest_term());
 }
 
 bool GatewayAgent::are_all_listed() const {

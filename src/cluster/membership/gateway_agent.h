@@ -73,6 +73,10 @@ class GatewayAgent {
   // It knows the routes, and the leading controller can give it guests.
   bool ready() const { return knows_routes() && uplink_.accepted(); }
 
+  // From then on it asks each leader that accepts it to vouch for etcd. `hear` gets Vouch::from.
+  void on_vouch(std::function<void(Store::Revision)> hear) { hear_vouch_ = std::move(hear); }
+  void ask_for_vouch();
+
   // For a clean shutdown: finishes what is in flight and hands the guests to other gateways.
   // Calls `done` when no client waits any more, or after a few seconds at most.
   void leave(Task done);
@@ -126,6 +130,7 @@ class GatewayAgent {
   SavedMarks marks_;  // Yet to be sent.
   RealTime marks_sent_at_;
   std::unique_ptr<Timer> marks_timer_;
+  std::function<void(Store::Revision)> hear_vouch_;
   Task on_left_;
   bool is_leaving_ = false;
   std::unique_ptr<Timer> leave_timer_;

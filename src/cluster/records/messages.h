@@ -218,11 +218,20 @@ struct EnvKeys {
   TERCET_FIELDS(given, wanted)
 };
 
+// From a gateway, to a leader that knows format 6: is etcd an old copy?
+// To that gateway: its routes agree with the register from this revision on. Zero if that is not
+// known yet. See controller/recovery/etcd_voucher.h.
+struct Vouch {
+  Store::Revision from = 0;
+
+  TERCET_FIELDS(from)
+};
+
 using ToController =
     std::variant<Hello, Heartbeat, Reports, Quiesce, Holdings, Chunk, ProxyHello, TransferWeight,
                  LetGo, SavedMarks, Deaf, PingHosts, UnreachedHosts, LeaderIsLate, EnvKeys,
-                 ModuleHello, ModuleReport, CalendarReading>;
+                 ModuleHello, ModuleReport, CalendarReading, Vouch>;
 using FromController = std::variant<Echo, Quiesce, News, WantHoldings, WantChunk, TransferWeight,
-                                    LetGo, PingHosts, EnvKeys, ModuleOrder>;
+                                    LetGo, PingHosts, EnvKeys, ModuleOrder, Vouch>;
 
 }  // namespace tercet::cluster

@@ -276,7 +276,11 @@ void CommandHandler::set_caller_token(const std::string& name, const TokenChange
   if (change.kind == TokenChange::Kind::kFormer)
     note_former_token(record.spec, change.hash, assignment.known_tokens);
   parts_.state.revise(record, assignment, change.text);
-  note({"caller-token", name, guest->tenant(), change.describe()}, std::move(done), by);
+  const auto await_gateways = [this, id = guest->id(), version = guest->assignment().version,
+                               done = std::move(done)](const Outcome<>& committed) {
+    committed ? parts_.token_waiters.add(id, version, done) : done(committed);
+  };
+  note({"caller-token", name, guest->tenant(), change.describe()}, await_gateways, by);
 }
 
 void CommandHandler::revoke(const std::string& node, Done<> done, const Actor& by, bool is_forced) {

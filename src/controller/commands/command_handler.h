@@ -10,6 +10,7 @@
 #include "controller/commands/removal_guard.h"
 #include "controller/commands/serving_waiters.h"
 #include "controller/commands/stopper.h"
+#include "controller/commands/token_waiters.h"
 #include "controller/reconcile/gateway_reconciler.h"
 #include "controller/reconcile/seat_reconciler.h"
 #include "controller/recovery/kept_replicas.h"
@@ -38,6 +39,7 @@ class CommandHandler {
     Quarantine& quarantine;
     Register& records;
     const ArchiverSets& archivers;
+    TokenWaiters& token_waiters;
   };
 
   CommandHandler(const cluster::Context& context, const Parts& parts)

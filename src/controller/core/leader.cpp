@@ -18,6 +18,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
       mirror_(mirror),
       detector_(detector),
       term_(term),
+      trusts_etcd_(start.trusts_etcd),
       elected_at_(context.loop.now()),
       in_touch_at_(elected_at_),
       ticked_at_(elected_at_),
@@ -64,7 +65,7 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
                 actions_),
       commands_(context, {mirror, detector, chain_, state_, health_, seats_, gateways_, deployer_,
                           stopper_, successions_, kept_, quotas_, waiters_, actions_, quarantine_,
-                          register_, archivers_}) {
+                          register_, archivers_, token_waiters_}) {
   register_.on_taken(std::bind_front(&Leader::follow_register, this));
   detector.begin_term(
       term, {.on_change = std::bind_front(&Leader::follow_node, this),
@@ -79,7 +80,9 @@ Leader::Leader(const Context& context, const Mirror& mirror, FailureDetector& de
              .on_let_go = std::bind_front(&Leader::pass_on, this),
              .on_reach = std::bind_front(&GatewayReconciler::on_reach, &gateways_),
              .on_unreached = std::bind_front(&Leader::take_unreached, this),
-             .on_env_keys = std::bind_front(&EnvKeyKeeper::on_message, &env_keys_)});
+             .on_env_keys = std::bind_front(&EnvKeyKeeper::on_message, &env_keys_),
+             .on_vouch_wanted =
+                 [this](const GatewayId& from) { voucher_.on_question(from, is_confirmed()); }});
   for (const Store::Item& item : mirror.under(keys::kHosts)) {
     follow_node(Role::kHost, item.key.substr(keys::kHosts.size()));
   }
@@ -116,6 +119,7 @@ void Leader::end() {
   rebuilder_.cancel({Refusal::Kind::kNotLeader, "the leader has changed: try again"});
   chain_.fail_waiters();
   replicator_.fail_waiters();
+  token_waiters_.fail_all();
   waiters_.fail_all({Refusal::Kind::kUnavailable,
                      "the leader changed meanwhile: see `tercet status` for the outcome"});
 }
@@ -133,6 +137,16 @@ void Leader::raise_format_if_due() {
 }
 
 bool Leader::decides() const { return ready_ && !deposed_ && !chain_.stalled(); }
+
+// Requires: this tick has unlisted the guests that have ended, and replaced withdrawn tokens.
+bool Leader::are_routes_corrected() const {
+  if (!replicator_.check_open() &&
+      !(trusts_etcd_ && register_.is_whole() && successions_.missing().empty())) {
+    return false;
+  }
+  // The directory takes its copy of that mark from the mirror.
+  return !site_restorer_.is_marked() || mirror_.get(keys::kRestoringSite).value;
+}
 
 bool Leader::has_heard_everybody() const {
   return !detector_.awaits(Role::kGateway) && !detector_.awaits(Role::kHost) &&
@@ -168,6 +182,7 @@ void Leader::tick() {
     if (is_open) site_restorer_.tick(archive_restorer_.is_at_work());
     if (is_open) rebuilder_.tick();
     withdrawals_.tick();
+    if (voucher_.is_awaited() && are_routes_corrected()) voucher_.vouch();
     stopper_.tick();
     if (replicator_.check_hands_over()) gateways_.tick();
     seats_.tick();
@@ -195,6 +210,7 @@ void Leader::tick() {
     chain_.set_calendar(agreed_calendar(context_.loop, state_, detector_));
   }
   waiters_.poll();
+  token_waiters_.poll();
   upgrader_.tick();
   chain_.tick();
 }
@@ -287,6 +303,7 @@ void Leader::take_reports(const Hello& from, const Reports& reports, RealTime ma
   for (const GuestId id : reported) upgrader_.review(id);
   for (const GuestId id : reported) state_.forget_saved_tokens(id);
   waiters_.poll();
+  token_waiters_.poll();
 }
 
 void Leader::take_quiesced(const Hello& from, const Quiesce& quiesced) {
@@ -343,7 +360,9 @@ void Leader::tell_followers(const std::vector<Store::Write>& writes, Store::Revi
   for (const auto& [id, news] : for_hosts) detector_.tell(Role::kHost, {id.value}, news);
   // A gateway's heartbeats do not say how far it has followed these.
   for (const auto& [id, news] : for_owners) detector_.send(Role::kGateway, id.value, news);
-  if (for_gateways) tell_gateways(*for_gateways);
+  if (!for_gateways) return;
+  routes_revision_ = revision;
+  tell_gateways(*for_gateways);
 }
 
 // In format 5, every gateway follows every record. But only its owner needs one in a hurry, unless

@@ -10,6 +10,7 @@
 #include "controller/commands/env_key_keeper.h"
 #include "controller/commands/format_raiser.h"
 #include "controller/commands/stopper.h"
+#include "controller/commands/token_waiters.h"
 #include "controller/commands/upgrader.h"
 #include "controller/reconcile/gateway_reconciler.h"
 #include "controller/reconcile/seat_reconciler.h"
@@ -17,6 +18,7 @@
 #include "controller/reconcile/timing_keeper.h"
 #include "controller/reconcile/tombstone_sweeper.h"
 #include "controller/reconcile/transfer_tally.h"
+#include "controller/recovery/etcd_voucher.h"
 #include "controller/recovery/kept_replicas.h"
 #include "controller/recovery/kept_specs.h"
 #include "controller/recovery/rebuilder.h"
@@ -91,11 +93,14 @@ class Leader {
   void tick_past();
   bool has_heard_everybody() const;
   bool decides() const;
+  bool are_routes_corrected() const;
 
   const cluster::Context& context_;
   const cluster::Mirror& mirror_;
   FailureDetector& detector_;
   const Store::Revision term_;
+  const bool trusts_etcd_;
+  Store::Revision routes_revision_ = term_;  // Of its last change that every gateway follows.
   const RealTime elected_at_;
   RealTime in_touch_at_;
   RealTime ticked_at_;
@@ -114,7 +119,7 @@ class Leader {
   Past past_;
   RegisterReplicator replicator_;
   Successions successions_{context_, state_, register_, replicator_, past_};
-  Withdrawals withdrawals_{context_, mirror_, state_, register_, past_};
+  Withdrawals withdrawals_{context_, mirror_, state_, register_, past_, successions_};
   Format5Records format5_{context_, {mirror_, chain_, state_, archivers_, register_, successions_}};
   Health health_;
   RepairQueue repairs_;
@@ -140,6 +145,8 @@ class Leader {
   FormatRaiser formats_;
   StatusReporter reporter_;
   ServingWaiters waiters_;
+  TokenWaiters token_waiters_{context_.loop, state_, detector_, routes_revision_};
+  EtcdVoucher voucher_{detector_, chain_, routes_revision_};
   Upgrader upgrader_;
   CommandHandler commands_;
   SiteRestorer site_restorer_{context_, mirror_, chain_, successions_};

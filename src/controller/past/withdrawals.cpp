@@ -29,6 +29,11 @@ SettingPrint print_of_origin(const std::string& option, const std::string& origi
   return print_of_setting(option + origin, "");
 }
 
+// It has the form of a setting, so that it is merged and packed like one, by the last release too.
+SettingPrint pointer_to(const std::string& name) {
+  return {print_of_setting("moved to", "").slot, cluster::past_key_of(name)};
+}
+
 constexpr const char* kAllowCall = "--allow-call ";
 constexpr const char* kIdempotentOrigin = "--idempotent-origin ";
 
@@ -48,8 +53,9 @@ std::string present_token(const WithdrawnRecord& record, GuestId guest) {
 }  // namespace
 
 Withdrawals::Withdrawals(const cluster::Context& context, const cluster::Mirror& mirror,
-                         ClusterState& state, Register& records, Past& past)
-    : context_(context), state_(state), register_(records), past_(past) {
+                         ClusterState& state, Register& records, Past& past,
+                         const Successions& successions)
+    : context_(context), state_(state), register_(records), past_(past), successions_(successions) {
   for (const auto& [id, guest] : state.guests()) {
     catch_up(mirror, guest.record.spec);
     unchecked_.insert(guest.name());
@@ -68,13 +74,44 @@ WithdrawnRecord Withdrawals::read_own_key(const std::string& key) const {
 // other.
 WithdrawnRecord Withdrawals::read(const Tenant& tenant, const std::string& name) const {
   WithdrawnRecord record = read_own_key(withdrawn_key(tenant, name));
-  const uint64_t key = cluster::past_key_of(name);
+  merge_packed(tenant, cluster::past_key_of(name), record);
+  return record;
+}
+
+void Withdrawals::merge_packed(const Tenant& tenant, uint64_t key, WithdrawnRecord& record) const {
   if (const auto packed = past_.settings().find(tenant, key))
     record.merge(WithdrawnRecord::from_prints(packed->entry.value));
   if (const auto packed = past_.withdrawals().find(tenant, key))
     record.merge(
         decode<WithdrawnRecord>(ByteView(packed->entry.value)).value_or(WithdrawnRecord{}));
-  return record;
+}
+
+// In the order of the moves.
+std::vector<WithdrawnRecord> Withdrawals::read_later_names(const Tenant& tenant,
+                                                           const std::string& name) const {
+  const SettingPrint own = pointer_to(name);
+  std::vector<uint64_t> found{own.value};
+  const auto note_pointers = [&](const WithdrawnRecord& record) {
+    for (auto each = record.settings.rbegin(); each != record.settings.rend(); ++each) {
+      if (each->print.slot == own.slot && std::ranges::count(found, each->print.value) == 0)
+        found.push_back(each->print.value);
+    }
+  };
+  note_pointers(read(tenant, name));
+  if (found.size() == 1) return {};
+
+  std::map<uint64_t, std::string> own_keys;
+  for (const auto& [key, value] : register_.under(withdrawn_key(tenant, "")))
+    own_keys[cluster::past_key_of(cluster::keys::last_part_of(key))] = key;
+  std::vector<WithdrawnRecord> records;
+  while (records.size() + 1 < found.size()) {
+    const uint64_t key = found[records.size() + 1];
+    WithdrawnRecord& record = records.emplace_back();
+    if (own_keys.contains(key)) record = read_own_key(own_keys.at(key));
+    merge_packed(tenant, key, record);
+    note_pointers(record);
+  }
+  return records;
 }
 
 // A secret may be easy to guess, and etcd must not show what it was.
@@ -109,7 +146,10 @@ void Withdrawals::catch_up(const cluster::Mirror& mirror, const GuestSpec& spec)
 
 void Withdrawals::note(const GuestSpec* before, const cluster::GuestRecord& after) {
   const GuestSpec& spec = after.spec;
-  if (!before && after.assignment.fresh) return note_start(spec);
+  if (!before && after.assignment.fresh) {
+    note_move(spec);
+    return note_start(spec);
+  }
   if (!before) {  // Its settings are from disks, and not from its tenant.
     unchecked_.insert(spec.name);
     return;
@@ -138,6 +178,17 @@ void Withdrawals::note_start(const GuestSpec& spec) {
     if (slots.contains(print.slot) && !own.contains(print)) lost.insert(print);
   }
   write(spec, lost, own);
+}
+
+// Only the first guest to use a final backup is that guest's successor. Others are copies.
+void Withdrawals::note_move(const GuestSpec& spec) {
+  const auto former = former_names_.extract(spec.name);
+  const auto stopped = former ? successions_.find_by_final_state(spec.origin) : std::nullopt;
+  if (!stopped) return;
+  const std::string successor = successions_.find(*stopped)->final_backup->successor;
+  if (!successor.empty() && successor != spec.name) return;
+  write({.name = former.mapped(), .tenant = spec.tenant}, {}, {pointer_to(spec.name)});
+  note_unpacked(withdrawn_key(spec.tenant, former.mapped()));
 }
 
 // With no version, since nobody has said that these are to be in force again.
@@ -294,6 +345,7 @@ void Withdrawals::drop_old_pages(const Tenant& tenant) {
 Outcome<> Withdrawals::bring_up_to_date(Deployment& deployment) {
   GuestSpec& spec = deployment.spec;
   left_out_.erase(withdrawn_key(spec.tenant, spec.name));
+  former_names_.erase(spec.name);
   if (spec.archive.value.restored_as == RestoredAs::kNothing) return {};
   if (const Guest* replaced = deployment.replaces ? state_.find(*deployment.replaces) : nullptr) {
     const GuestSpec& present = replaced->record.spec;
@@ -301,9 +353,21 @@ Outcome<> Withdrawals::bring_up_to_date(Deployment& deployment) {
     if (!spec.archive.value.is_continuation() && !cluster::is_env_encrypted(present))
       spec.secrets = present.secrets;
   }
-  if (const std::optional<BackupSource>& file = deployment.file)
-    TERCET_TRY(apply(file->tenant, file->name, deployment));
-  TERCET_TRY(apply(spec.tenant, spec.name, deployment));
+  const std::optional<BackupSource>& file = deployment.file;
+  const BackupSource source = file.value_or(BackupSource{spec.tenant, spec.name});
+  const bool is_renamed = source.name != spec.name;
+  // A guest that moves to another name has all its own changes, and no review to catch a refusal.
+  const bool keeps_origins = spec.archive.value.restored_as == RestoredAs::kMove && is_renamed;
+  TERCET_TRY(apply(read(source.tenant, source.name), deployment));
+  // Only a fork can be of a guest that has moved, and one that replaces a guest has its
+  // credentials.
+  if (spec.archive.value.restored_as == RestoredAs::kFork && !deployment.replaces) {
+    for (const WithdrawnRecord& later : read_later_names(source.tenant, source.name))
+      TERCET_TRY(apply(later, deployment));
+  }
+  if (file) TERCET_TRY(apply(read(spec.tenant, spec.name), deployment, keeps_origins));
+  if (is_renamed && source.tenant == spec.tenant && !source.name.empty())
+    former_names_[spec.name] = source.name;
   if (!deployment.left_out.empty())
     left_out_[withdrawn_key(spec.tenant, spec.name)] = deployment.left_out;
   return {};
@@ -314,10 +378,9 @@ std::vector<std::string> Withdrawals::take_left_out(const GuestSpec& spec) {
   return entry ? std::move(entry.mapped()) : std::vector<std::string>();
 }
 
-Outcome<> Withdrawals::apply(const Tenant& tenant, const std::string& name,
-                             Deployment& deployment) const {
+Outcome<> Withdrawals::apply(const WithdrawnRecord& record, Deployment& deployment,
+                             bool keeps_origins) const {
   GuestSpec& spec = deployment.spec;
-  const WithdrawnRecord record = read(tenant, name);
   std::string& token = spec.caller_token_hash;
   const bool may_be_forgotten = deployment.file && record.is_full() && record.token.version != 0 &&
                                 token != record.token.hash && token != kClosedToCallers;
@@ -328,7 +391,8 @@ Outcome<> Withdrawals::apply(const Tenant& tenant, const std::string& name,
     token = is_known ? present_token(record, GuestId{}) : kClosedToCallers;
     if (token == kClosedToCallers)
       lost += ". It is closed until `tercet caller-token` gives it one";
-    deployment.left_out.push_back(std::move(lost));
+    if (std::ranges::count(deployment.left_out, lost) == 0)
+      deployment.left_out.push_back(std::move(lost));
   }
 
   // All else changes by way of the log. But after a lost site even a continuation may lack its end.
@@ -352,8 +416,7 @@ Outcome<> Withdrawals::apply(const Tenant& tenant, const std::string& name,
   std::erase_if(secrets, [&](const GuestSecret& secret) {
     return leave_out_if(is_withdrawn(secret), "--" + secret.label());
   });
-  // A guest that moves to another name has all its own changes, and no review to catch a refusal.
-  if (spec.archive.value.restored_as == RestoredAs::kMove && file && name != file->name) return {};
+  if (keeps_origins) return {};
   const auto leave_out_origins = [&](const std::string& option, std::vector<std::string>& origins) {
     std::erase_if(origins, [&](const std::string& origin) {
       return leave_out_if(record.has_withdrawn(print_of_origin(option, origin)), option + origin);

@@ -5,6 +5,9 @@
 // And going back is what follows a break-in, just after the stolen token has been replaced. So each
 // change leaves a fingerprint of what it withdrew, under the guest's tenant and name, in the
 // register. Only the tenant's own word puts such a setting in force again.
+//
+// A guest that goes on from its final backup under another name leaves a pointer in the record of
+// the old one, since its earlier backups and its archive know only that.
 #pragma once
 
 #include <map>
@@ -12,7 +15,7 @@
 #include <string>
 
 #include "cluster/records/withdrawn_record.h"
-#include "controller/past/past.h"
+#include "controller/past/successions.h"
 #include "controller/state/cluster_state.h"
 
 namespace tercet::controller {
@@ -20,7 +23,7 @@ namespace tercet::controller {
 class Withdrawals {
  public:
   Withdrawals(const cluster::Context& context, const cluster::Mirror& mirror, ClusterState& state,
-              Register& records, Past& past);
+              Register& records, Past& past, const Successions& successions);
 
   // Call it for every start. A restored guest gets the present token in place of a withdrawn one,
   // and loses whatever else was withdrawn. A file with a withdrawn secret is refused.
@@ -38,10 +41,14 @@ class Withdrawals {
   using Prints = std::set<cluster::SettingPrint>;
 
   cluster::WithdrawnRecord read(const Tenant& tenant, const std::string& name) const;
+  void merge_packed(const Tenant& tenant, uint64_t key, cluster::WithdrawnRecord& record) const;
+  std::vector<cluster::WithdrawnRecord> read_later_names(const Tenant& tenant,
+                                                         const std::string& name) const;
   cluster::WithdrawnRecord read_own_key(const std::string& key) const;
   void catch_up(const cluster::Mirror& mirror, const GuestSpec& spec);
   void note(const GuestSpec* before, const cluster::GuestRecord& after);
   void note_start(const GuestSpec& spec);
+  void note_move(const GuestSpec& spec);
   void note_stop(const cluster::GuestRecord& guest);
   void note_change(const GuestSpec& before, const GuestSpec& spec);
   void note_encrypted_changes();
@@ -53,7 +60,8 @@ class Withdrawals {
   void delete_packed(const Tenant& tenant, const std::string& name);
   void pack(const Tenant& tenant, const std::string& name);
   void drop_old_pages(const Tenant& tenant);
-  Outcome<> apply(const Tenant& tenant, const std::string& name, Deployment& deployment) const;
+  Outcome<> apply(const cluster::WithdrawnRecord& record, Deployment& deployment,
+                  bool keeps_origins = false) const;
   Prints prints_of(const GuestSpec& spec) const;
   cluster::SettingPrint print_of(const GuestSecret& secret) const;
 
@@ -61,12 +69,14 @@ class Withdrawals {
   ClusterState& state_;
   Register& register_;
   Past& past_;
+  const Successions& successions_;
   std::set<std::string> unchecked_;  // Names.
   bool are_all_unchecked_ = false;
   // The records to pack, each tenant's by their newest versions. Some may be gone or in use by now.
   // It is made when the cluster first packs, since format 5 does not.
   std::optional<std::set<std::tuple<Tenant, uint64_t, std::string>>> unpacked_;
   std::map<std::string, std::vector<std::string>> left_out_;
+  std::map<std::string, std::string> former_names_;  // By name, of guests that are being restored.
   // Changes of secrets that this leader could not read, for want of the guest's key.
   std::vector<std::pair<GuestSpec, GuestSpec>> encrypted_changes_;
 };

@@ -19,6 +19,8 @@ class SiteRestorer {
   // With each record that the Register has taken.
   void on_news() { may_miss_any_ = true; }
   void tick(bool is_restoring);
+  // etcd has keys::kRestoringSite, or will have.
+  bool is_marked() const { return is_marked_; }
 
  private:
   const cluster::Context& context_;

@@ -147,6 +147,7 @@ class GatewayRole final : public node::NodeRole {
     if (options_.threads > kMaxThreads) return fail("give at most {} threads", kMaxThreads);
     Result<front::HttpTransportOptions> transport = transport_options();
     TERCET_TRY(transport);
+    routes_.fresh_until = RealTime::min();
     TERCET_TRY(listen_for_clients());
     prepare_calls(std::move(*transport));
     self_ = describe_self();
@@ -155,7 +156,7 @@ class GatewayRole final : public node::NodeRole {
     cluster::Context context = node_.context();
     context.measure_effort = [this] { return cluster::Effort{.waited = gateway_.time_missed()}; };
     agent_.emplace(std::move(context), self_, agent_handler());
-    directory_age_.emplace(node_.loop(), node_.context().store, agent_->directory(),
+    directory_age_.emplace(node_.loop(), node_.context().store, *agent_,
                            [this](RealTime until) { routes_.fresh_until = until; });
     add_guest_route("GET", "/v1/hosted/*/logs",
                     [this](GuestId guest, const node::Exchange& exchange) {
@@ -197,7 +198,7 @@ class GatewayRole final : public node::NodeRole {
     return {};
   }
 
-  bool ready() const override { return agent_->ready(); }
+  bool ready() const override { return agent_->ready() && directory_age_->has_heard_a_leader(); }
 
   void leave(Task done) override {
     routes_.is_leaving = true;
@@ -393,6 +394,7 @@ class GatewayRole final : public node::NodeRole {
     }
     routes_.is_complete = true;
     routes_.are_all_listed = agent_->are_all_listed();
+    directory_age_->review();
     relay_->on_routes_changed();
   }
 
