@@ -719,7 +719,7 @@ paths:
       operationId: revokeNode
       tags: [controller]
       responses:
-        "204": {description: Done.}
+        "204": {description: "It is recorded. Each node says at `/v1/credentials/revoked/{id}` whether it is in force there."}
         default: {$ref: "#/components/responses/Refusal"}
 
   /v1/needed-nodes/{id}/revoked:
@@ -872,6 +872,16 @@ paths:
         "200":
           description: "`tercet rotate` compares them with the operator's copy."
           content: {application/json: {schema: {$ref: "#/components/schemas/Credentials"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/credentials/revoked/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: Whether this node has shut that one out. `tercet revoke` waits until every node has.
+      operationId: checkRevocation
+      tags: [controller, gateway, host]
+      responses:
+        "204": {description: "It has. If not, it answers 409 and reads the list from etcd again."}
         default: {$ref: "#/components/responses/Refusal"}
 
   /v1/routes:

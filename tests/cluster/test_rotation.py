@@ -255,6 +255,34 @@ class Revocation(RotationTest):
         self.rotate("certificates")
         self.assertEqual((thief.files / "node.crt").read_text(), (cluster.folder / "credentials/nodes/h1/node.crt").read_text())
 
+    def test_it_names_a_node_that_is_cut_off_from_etcd_and_none_that_has_ended(self):
+        cluster = self.start(hosts=3)
+        cluster.kill("h3")
+        cluster.run("inject", "g1", "--cut-etcd")
+        refused = cluster.run("revoke", "stolen", "--force", check=False)
+        self.assertRefused(refused, "stolen is revoked, but", "g1: ")
+        self.assertNotIn("h3", refused.stderr)
+        cluster.run("inject", "g1", "--clear")
+        cluster.run("revoke", "stolen", "--force")
+        url = cluster.nodes["g1"]["admin_url"] + "/v1/credentials/revoked/stolen"
+        self.assertEqual(request("GET", url, token=cluster.token).status, 204)
+
+    def test_a_rotation_that_gave_a_node_its_key_is_followed_by_one_that_shuts_it_out(self):
+        cluster = self.start(hosts=3, gateways=2)
+        credentials = cluster.folder / "credentials"
+        shutil.copy(cluster.file, credentials)
+        self.assertEqual(self.rotate("authority", folder=credentials)["step"], 1)
+        cluster.kill("e1")
+        cluster.up()
+        self.assertEqual(self.rotate("authority", folder=credentials)["step"], 2)
+        shutil.copy(credentials / "cluster.json", cluster.file)
+        thief = Intruder(cluster, "g2")
+        cluster.ended.add("g2")
+        cluster.run("revoke", "g2")
+        self.assertTrue(thief.reads_etcd(self.port("e1")))
+        self.assertTrue(self.rotate("authority")["finished"])
+        self.assertFalse(thief.reads_etcd(self.port("e1")))
+
     def test_the_leader_and_a_gateway_can_be_revoked_but_not_the_last_controller(self):
         cluster = self.start(hosts=3, gateways=2, controllers=2)
         cluster.deploy("shop", "payments", "--gateway=g1")

@@ -300,6 +300,12 @@ void Node::add_routes(NodeRole& role) {
       Audience::kViewersToo);
   router_->add("GET", "/v1/credentials",
                [&](const Exchange& exchange) { exchange.reply(credentials_view()); });
+  router_->add("GET", "/v1/credentials/revoked/*", [&](const Exchange& exchange) {
+    if (revoked_->get(cluster::keys::kRevoked + std::string(exchange.name)).value)
+      return exchange.reply_done();
+    revoked_->refresh();  // The asker may know better, and a watch can stall without breaking.
+    exchange.refuse(409, "it has read no such revocation from etcd");
+  });
   router_->add("GET", "/v1/routes",
                [&](const Exchange& exchange) { exchange.reply(router_->describe()); });
   router_->add("PUT", "/v1/fault", [&](const Exchange& exchange) { inject_fault(role, exchange); });

@@ -3,6 +3,7 @@
 #include "node/core/credentials.h"
 #include "tools/cli/commands.h"
 #include "tools/command/common.h"
+#include "tools/rotation/revocation.h"
 
 namespace tercet::cli {
 namespace {
@@ -26,6 +27,8 @@ Result<std::string> revoke(const client::Cluster& cluster, const RevokeArguments
         "the cluster knows no node {}. If it has not joined yet, or was forgotten, give --force",
         id);
   }
+  const Result<std::vector<std::string>> earlier = cluster.call(api::verbs::kRevokedNodes);
+  TERCET_TRY(earlier);
   // A leader that revokes itself may stop before it has answered.
   Result<> revoked = cluster.call(api::verbs::kRevokeNode, id);
   if (!revoked && options.force) revoked = cluster.call(api::verbs::kRevokeNeeded, id);
@@ -37,6 +40,9 @@ Result<std::string> revoke(const client::Cluster& cluster, const RevokeArguments
   const std::string& folder = cluster.file().credentials_dir;
   const node::Credentials files = node::ClusterCredentials{folder}.of(id);
   if (!folder.empty() && std::filesystem::exists(files.folder)) TERCET_TRY(files.mark_revoked());
+  const Result<> in_force =
+      rotation::await_revocation(cluster, *status, {earlier->begin(), earlier->end()}, id);
+  if (!in_force) return fail("{}", harmless(in_force.error().message));
   return fmt::format(
       is_host ? fmt::runtime("Revoked {0}. Its replicas are being replaced. Then run `tercet "
                              "forget {0}`, and change the secrets of the guests that it ran.")

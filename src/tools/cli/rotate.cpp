@@ -54,16 +54,29 @@ class Rotator {
     TERCET_TRY(open_cluster());
     Result<Rotation> rotation = Rotation::open(credentials_, options_.subject, options_.days);
     TERCET_TRY(rotation);
-    if (!options_.offline) TERCET_TRY(mark_revoked());
+    TERCET_TRY(list_revoked());
+    std::string age = tell_age(*rotation), preface;
     while (true) {
       const bool is_whole = rotation->steps_taken() == rotation->steps_begun();
       if (is_whole && rotation->steps_taken() > 0) TERCET_TRY(await_everybody());
-      if (rotation->steps_taken() == rotation->steps()) break;
-      TERCET_TRY(take_step(*rotation));
-      if (!local_ && !options_.offline) return instructions(*rotation);
+      const Result<std::set<std::string>> revoked = list_revoked();
+      TERCET_TRY(revoked);
+      if (rotation->steps_taken() == rotation->steps()) {
+        const std::optional<std::string> leak = rotation->find_leak(*revoked);
+        TERCET_TRY(rotation->finish());
+        if (!leak) break;
+        age.clear();
+        preface = fmt::format(
+            "{} was revoked after the last rotation had given it the new credentials, so another "
+            "has begun. ",
+            *leak);
+        rotation = Rotation::open(credentials_, options_.subject, options_.days);
+        TERCET_TRY(rotation);
+      }
+      TERCET_TRY(take_step(*rotation, *revoked));
+      if (!local_ && !options_.offline) return instructions(*rotation, preface);
     }
-    TERCET_TRY(rotation->finish());
-    return RotationReport{true, rotation->steps(), rotation->steps(), false, farewell()};
+    return RotationReport{true, rotation->steps(), rotation->steps(), false, farewell() + age};
   }
 
  private:
@@ -83,8 +96,17 @@ class Rotator {
     return client::Cluster::open(std::move(*file));
   }
 
-  // They may have been revoked from another machine.
-  Result<> mark_revoked() const {
+  // A rotation that was left unfinished for months ends as if it were new.
+  static std::string tell_age(const Rotation& rotation) {
+    if (rotation.steps_begun() == 0) return {};
+    return fmt::format(
+        " This rotation began {}. If anything was stolen since then, or has aged, run another.",
+        rotation.began_at().empty() ? "under an earlier release" : "at " + rotation.began_at());
+  }
+
+  // It marks their folders too, since they may have been revoked from another machine.
+  Result<std::set<std::string>> list_revoked() const {
+    if (options_.offline) return list_marked_as_revoked();
     const auto revoked = open_cluster().and_then(
         [](const client::Cluster& opened) { return opened.call(api::verbs::kRevokedNodes); });
     if (!revoked)
@@ -92,10 +114,21 @@ class Rotator {
     for (const std::string& id : *revoked) {
       if (fs::exists(credentials_.of(id).folder)) TERCET_TRY(credentials_.of(id).mark_revoked());
     }
-    return {};
+    std::set<std::string> all = list_marked_as_revoked();
+    all.insert(revoked->begin(), revoked->end());
+    return all;
   }
 
-  Result<> take_step(Rotation& rotation) const {
+  std::set<std::string> list_marked_as_revoked() const {
+    std::set<std::string> marked;
+    std::error_code no_nodes;
+    for (const fs::path& folder : fs::directory_iterator(credentials_.folder / "nodes", no_nodes)) {
+      if (node::Credentials{folder}.is_revoked()) marked.insert(folder.filename());
+    }
+    return marked;
+  }
+
+  Result<> take_step(Rotation& rotation, const std::set<std::string>& revoked) const {
     const std::string change = rotation.describe(rotation.steps_taken() + 1);
     if (!options_.offline && rotation.steps_taken() == rotation.steps_begun()) {
       TERCET_TRY(open_cluster().and_then([&](const client::Cluster& cluster) {
@@ -104,7 +137,7 @@ class Rotator {
     }
     // `tercet up` locks this folder while it issues certificates.
     const auto lock = local_ ? std::optional(launch::lock_folder(options_.folder)) : std::nullopt;
-    TERCET_TRY(rotation.take_step());
+    TERCET_TRY(rotation.take_step(revoked));
     return open_cluster().map([](const client::Cluster&) {});
   }
 
@@ -147,7 +180,7 @@ class Rotator {
         harmless(lines));
   }
 
-  RotationReport instructions(const Rotation& rotation) const {
+  RotationReport instructions(const Rotation& rotation, const std::string& preface) const {
     const uint32_t step = rotation.steps_taken();
     const bool restart = rotation.restarts_etcd(step);
     const std::string holders =
@@ -163,8 +196,8 @@ class Rotator {
                           options_.folder)
             : fmt::format("Copy each folder in {}/nodes", options_.folder);
     return {false, step, rotation.steps(), restart,
-            fmt::format("Wrote the files ({}). {} to its machine.{}{} Then run this again.",
-                        rotation.describe(step), copying,
+            fmt::format("{}Wrote the files ({}). {} to its machine.{}{} Then run this again.",
+                        preface, rotation.describe(step), copying,
                         restart ? " Restart the members of etcd, one at a time." : "", holders)};
   }
 

@@ -319,6 +319,14 @@ std::vector<Result<api::CredentialsView>> Cluster::credentials(
   return views;
 }
 
+std::vector<Result<ApiResponse>> Cluster::ask_about_revocation(
+    const std::vector<api::NodeView>& nodes, const std::string& revoked) const {
+  const std::string path = "/v1/credentials/revoked/" + percent_encoded(revoked);
+  std::vector<Question> questions;
+  for (const api::NodeView& node : nodes) questions.push_back(question_for(node, "GET", path));
+  return messenger_.converse().ask_all(questions, kNodeTimeout);
+}
+
 Result<> Cluster::inject(const api::NodeView& node, const api::FaultRequest& fault) const {
   return messenger_.converse()
       .ask(question_for(node, "PUT", "/v1/fault", json::print(fault)), kNodeTimeout)

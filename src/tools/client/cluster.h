@@ -84,6 +84,9 @@ class Cluster {
   std::vector<Readiness> health(const std::vector<api::NodeView>& nodes) const;
   std::vector<Result<api::CredentialsView>> credentials(
       const std::vector<api::NodeView>& nodes) const;
+  // An answer succeeds if that node has shut `revoked` out.
+  std::vector<Result<ApiResponse>> ask_about_revocation(const std::vector<api::NodeView>& nodes,
+                                                        const std::string& revoked) const;
   Result<> inject(const api::NodeView& node, const api::FaultRequest& fault) const;
 
   // Of every process that answers, etcd's members included. They are asked side by side.

@@ -43,14 +43,19 @@ std::optional<Laggard> judge(const api::EtcdCredentialsView& member,
 
 }  // namespace
 
+std::vector<api::NodeView> nodes_of(const api::ClusterView& status) {
+  std::vector<api::NodeView> nodes(status.hosts.begin(), status.hosts.end());
+  nodes.insert(nodes.end(), status.gateways.begin(), status.gateways.end());
+  nodes.insert(nodes.end(), status.controllers.begin(), status.controllers.end());
+  nodes.insert(nodes.end(), status.archivers.begin(), status.archivers.end());
+  return nodes;
+}
+
 Result<std::vector<Laggard>> find_laggards(const client::Cluster& cluster,
                                            const node::ClusterCredentials& credentials) {
   const Result<api::ClusterView> status = cluster.status();
   TERCET_TRY(status);
-  std::vector<api::NodeView> nodes(status->hosts.begin(), status->hosts.end());
-  nodes.insert(nodes.end(), status->gateways.begin(), status->gateways.end());
-  nodes.insert(nodes.end(), status->controllers.begin(), status->controllers.end());
-  nodes.insert(nodes.end(), status->archivers.begin(), status->archivers.end());
+  std::vector<api::NodeView> nodes = nodes_of(*status);
   std::erase_if(nodes,
                 [&](const api::NodeView& node) { return credentials.of(node.id).is_revoked(); });
 

@@ -21,6 +21,8 @@ struct Laggard {
   std::string reason;
 };
 
+std::vector<api::NodeView> nodes_of(const api::ClusterView& status);
+
 // Revoked nodes are left out.
 Result<std::vector<Laggard>> find_laggards(const client::Cluster& cluster,
                                            const node::ClusterCredentials& credentials);

@@ -2,10 +2,12 @@
 
 #include <absl/strings/str_join.h>
 
+#include <algorithm>
 #include <array>
 
 #include "common/base/files.h"
 #include "common/base/json.h"
+#include "common/base/utc_text.h"
 #include "platform/tls/credentials.h"
 
 namespace tercet::rotation {
@@ -14,6 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kStateFile = "state.json";
+constexpr uint32_t kStepOfHandingOut = 2;  // From which nodes hold secrets of the new credentials.
 
 net::TlsFiles authority_in(const fs::path& folder) { return net::certificate_files(folder, "ca"); }
 
@@ -44,8 +47,18 @@ std::string Rotation::describe(uint32_t step) const {
          fmt::format(fmt::runtime(kChanges.at(step - 1)), state_.subject);
 }
 
-Result<> Rotation::take_step() {
+// New certificates alone shut nobody out, so there is nothing for them to leak.
+std::optional<std::string> Rotation::find_leak(const std::set<std::string>& revoked) const {
+  if (state_.begun < kStepOfHandingOut) return std::nullopt;
+  const auto found = std::ranges::find_if(revoked, [&](const std::string& node) {
+    return std::ranges::count(state_.left_out, node) == 0;
+  });
+  return found == revoked.end() ? std::nullopt : std::optional(*found);
+}
+
+Result<> Rotation::take_step(const std::set<std::string>& revoked) {
   if (state_.begun == 0) TERCET_TRY(draw_next());
+  if (state_.begun < kStepOfHandingOut) state_.left_out.assign(revoked.begin(), revoked.end());
   state_.begun = state_.taken + 1;
   TERCET_TRY(save());
   if (state_.subject == kAuthority) TERCET_TRY(change_authority());
@@ -69,6 +82,7 @@ Result<> Rotation::save() const {
 Result<> Rotation::draw_next() {
   TERCET_TRY(finish());
   TERCET_TRY(make_private_folder(folder()));
+  state_.began_at = utc_text(WallTime(std::chrono::system_clock::now().time_since_epoch()));
   if (state_.subject == kCertificates) return {};
   const bool of_token = state_.subject == kToken;
   if (!of_token) TERCET_TRY(net::make_authority(folder()));
@@ -91,7 +105,7 @@ std::vector<std::string> Rotation::trusted() const {
 
 Result<> Rotation::change_authority() const {
   TERCET_TRY(credentials_.set_authorities(absl::StrJoin(trusted(), "")));
-  if (state_.begun != 2) return {};
+  if (state_.begun != kStepOfHandingOut) return {};
   const Result<Bytes> key = read_file(authority_in(folder()).key);
   TERCET_TRY(key);
   TERCET_TRY(write_private_file(authority_in(credentials_.folder).key, *key));

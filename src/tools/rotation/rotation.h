@@ -6,7 +6,9 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
+#include <vector>
 
 #include "common/base/fields.h"
 #include "node/core/credentials.h"
@@ -31,7 +33,12 @@ class Rotation {
   // Members of etcd read which authorities to trust only when they start.
   bool restarts_etcd(uint32_t step) const { return state_.subject == kAuthority && step != 2; }
 
-  Result<> take_step();
+  // Empty if it has not begun, or the last release began it.
+  const std::string& began_at() const { return state_.began_at; }
+  // One of these nodes that was revoked only after it was given the new credentials, if any was.
+  std::optional<std::string> find_leak(const std::set<std::string>& revoked) const;
+
+  Result<> take_step(const std::set<std::string>& revoked);
   // Removes what was kept for the steps, the former token among it.
   Result<> finish() const;
 
@@ -44,8 +51,10 @@ class Rotation {
     // Each is a token, or an authority's certificate.
     std::string former;
     std::string next;
+    std::string began_at;
+    std::vector<std::string> left_out;  // Revoked before the new credentials were handed out.
 
-    TERCET_FIELDS(subject, days, begun, taken, former, next)
+    TERCET_FIELDS(subject, days, begun, taken, former, next, began_at, left_out)
   };
 
   Rotation(node::ClusterCredentials credentials, State state)
