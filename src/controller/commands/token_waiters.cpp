@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "common/model/token_not_in_force.h"
+
 namespace tercet::controller {
 namespace {
 
@@ -29,7 +31,7 @@ void TokenWaiters::fail_all() {
   for (const Waiter& waiter : std::exchange(waiters_, {})) answer(waiter);
 }
 
-// A gateway that is down counts too, since one that is cut off looks the same.
+// A gateway that has fallen silent counts too, since one that is cut off looks the same.
 std::vector<std::string> TokenWaiters::find_laggards(const Waiter& waiter) const {
   const Guest* guest = state_.find(waiter.guest);
   if (!guest) return {};
@@ -43,7 +45,7 @@ std::vector<std::string> TokenWaiters::find_laggards(const Waiter& waiter) const
         gateway.incarnation == guest->assignment().gateway_incarnation
             ? has_reported
             : detector_.status_of(Role::kGateway, id.value).followed >= waiter.revision;
-    if (!has_it) laggards.push_back(id.value);
+    if (!has_it && !detector_.has_ended(Role::kGateway, id.value)) laggards.push_back(id.value);
   }
   return laggards;
 }
@@ -52,10 +54,11 @@ void TokenWaiters::answer(const Waiter& waiter) const {
   const std::vector<std::string> laggards = find_laggards(waiter);
   if (laggards.empty()) return waiter.done({});
   waiter.done(refuse(Refusal::Kind::kUnavailable,
-                     "the change is stored, but {} may not have it yet, and may still take the "
+                     "{} {} may not have it yet, and may still take the "
                      "earlier token. It is in force once a gateway that is up serves {}: see "
                      "`tercet status`",
-                     fmt::join(laggards, ", "), state_.find(waiter.guest)->name()));
+                     kTokenIsOnlyStored, fmt::join(laggards, ", "),
+                     state_.find(waiter.guest)->name()));
 }
 
 }  // namespace tercet::controller

@@ -1,5 +1,6 @@
 #include "cluster/api/names.h"
 #include "common/base/files.h"
+#include "common/model/token_not_in_force.h"
 #include "tools/command/common.h"
 #include "tools/tenant/commands.h"
 #include "tools/tenant/manifest.h"
@@ -72,13 +73,18 @@ Result<api::GuestView> upgrade_with_token(const client::Cluster& cluster, const 
                                           api::UpgradeRequest request, const Bytes& wasm) {
   const std::optional<std::string>& token = request.caller_token;
   const bool opens = std::exchange(request.no_caller_token, false);
-  if (token) TERCET_TRY(cluster.call(api::verbs::kSetCallerToken, name, {*token, false}));
+  const Result<> set =
+      token ? cluster.call(api::verbs::kSetCallerToken, name, {*token, false}) : Result<>();
+  // The gateway that carries out the upgrade has the token, which was stored before it.
+  if (!set && set.error().message.find(kTokenIsOnlyStored) == std::string::npos)
+    return tl::unexpected(set.error());
   const bool only_opens = opens && wasm.empty() && !request.force && !request.names_a_setting();
   Result<api::GuestView> guest =
       only_opens ? cluster.guest(name) : cluster.upgrade(name, request, wasm);
   if (!guest) {
-    return fail("{}{}", harmless(guest.error().message),
-                token ? ". The callers' token that you gave is in force all the same" : "");
+    if (!token) return fail("{}", harmless(guest.error().message));
+    return fail("{}. The callers' token that you gave is {}", harmless(guest.error().message),
+                set ? "in force all the same" : "stored, but may not be in force yet");
   }
   if (!opens) return guest;
   if (const auto opened = cluster.call(api::verbs::kOpenToCallers, name); !opened) {

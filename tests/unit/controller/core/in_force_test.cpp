@@ -48,6 +48,21 @@ TEST_F(CallersTokens, AChangeNamesTheGatewayThatServesOnWithoutIt) {
   EXPECT_EQ(token_at("g1", "shop"), "stolen");
 }
 
+TEST_F(CallersTokens, AChangeWaitsForNoGatewayThatHasEnded) {
+  start_cluster(3, 1, 1);
+  ASSERT_TRUE(start({spec_of("shop", "ann", "stolen")}));
+  kill("g1");
+  EXPECT_TRUE(replace_token("shop", "fresh"));
+}
+
+TEST_F(CallersTokens, AGatewayThatClosesItsLinkForWantOfAnswersHasNotEnded) {
+  start_cluster(3, 1, 1);
+  ASSERT_TRUE(start({spec_of("shop", "ann", "stolen")}));
+  cut_from_etcd("g1");
+  world.fabric.cut("c1", "g1");
+  for (int changes = 0; changes < 4; ++changes) EXPECT_FALSE(replace_token("shop", "fresh"));
+}
+
 TEST_F(CallersTokens, AChangeIsDoneOnceAnotherGatewayHasTheGuestsLog) {
   recoveries_held = true;
   const std::string owner = open_shop_and_cut_off_its_gateway(2);

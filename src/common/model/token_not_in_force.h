@@ -1,0 +1,10 @@
+// How the leader's refusal begins when a change of a callers' token only lacks a gateway's word.
+#pragma once
+
+#include <string_view>
+
+namespace tercet {
+
+constexpr std::string_view kTokenIsOnlyStored = "the change is stored, but";
+
+}  // namespace tercet
