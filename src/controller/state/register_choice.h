@@ -14,8 +14,6 @@ struct RegisterCopies {
 // For the register that is made from that site's etcd. See RegisterCopy::origins.
 std::string first_origin(const std::string& site, ByteView random);
 
-bool have_common_origin(const archive::RegisterCopy& one, const archive::RegisterCopy& other);
-
 // The copy with the highest mark of those that share an origin with `own`, or of all if `own` does
 // not exist. It gets the records that only unrelated registers have: that of a lost site whose
 // archivers have joined, and what etcd was given while it had no archivers.
