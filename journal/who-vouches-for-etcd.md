@@ -25,7 +25,7 @@ One case is left. The copy is of the very pulse that the gateway last saw, and b
 | credential | who enforces it | it is done when |
 | --- | --- | --- |
 | A callers' token | The guest's gateway, and a former one until the hosts have heard of its successor | The gateway reports the new settings and has the log, or every gateway has the change. |
-| A tenant's token | The leader, and a former one that has not heard of its successor | It is stored. A leader refuses tenants while etcd does not confirm it and some controller is silent. |
+| A tenant's token | The leader, and a former one that has not heard of its successor | It is stored. A leader refuses tenants while etcd does not confirm it and some controller has been silent for 0.4 s. |
 | A node's certificate | Every other node | Each has said so on its admin port, or refuses connections, which shows that it is not running. |
 
 A node that has fallen silent counts as lacking the change, since one that is cut off looks the same. At first every gateway that was down counted, and then no token could be changed after the only gateway had been killed. Now one that closed its link while it was being heard, and has not dialled again, is taken to have ended. A firewall that resets its connections to both etcd and the leader would make a live gateway look so.

@@ -10,6 +10,7 @@ namespace tercet::archive {
 namespace {
 
 namespace format5 = cluster::format5;
+using format5::PrunedStops;
 
 constexpr Duration kWitnessPeriod = 100ms;
 constexpr size_t kMostWrittenBack = 16;  // Inside the store's limit on one transaction.

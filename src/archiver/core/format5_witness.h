@@ -5,9 +5,9 @@
 // controller/recovery/format5_records.h.
 #pragma once
 
-#include "archiver/core/pruned_stops.h"
 #include "archiver/store/archive_store.h"
 #include "cluster/membership/mirror.h"
+#include "cluster/records/pruned_stops.h"
 
 namespace tercet::archive {
 
@@ -38,7 +38,7 @@ class Format5Witness {
   std::map<std::string, GuestId> successions_;  // By name.
   std::set<std::string> unconfirmed_;           // etcd may lack these records.
   std::map<std::string, KeptReplica> ahead_;    // By name, those with an older lineage in etcd.
-  PrunedStops pruned_;                          // A copy is among `records_`.
+  cluster::format5::PrunedStops pruned_;        // A copy is among `records_`.
   bool has_new_lineages_ = false;
   const std::unique_ptr<Timer> timer_;
 };

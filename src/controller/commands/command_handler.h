@@ -10,9 +10,9 @@
 #include "controller/commands/removal_guard.h"
 #include "controller/commands/serving_waiters.h"
 #include "controller/commands/stopper.h"
-#include "controller/commands/token_waiters.h"
 #include "controller/reconcile/gateway_reconciler.h"
 #include "controller/reconcile/seat_reconciler.h"
+#include "controller/reconcile/token_waiters.h"
 #include "controller/recovery/kept_replicas.h"
 #include "controller/recovery/quarantine.h"
 

@@ -1,6 +1,6 @@
 #include "cluster/api/names.h"
+#include "cluster/records/token_not_in_force.h"
 #include "common/base/files.h"
-#include "common/model/token_not_in_force.h"
 #include "tools/command/common.h"
 #include "tools/tenant/commands.h"
 #include "tools/tenant/manifest.h"
@@ -76,7 +76,7 @@ Result<api::GuestView> upgrade_with_token(const client::Cluster& cluster, const 
   const Result<> set =
       token ? cluster.call(api::verbs::kSetCallerToken, name, {*token, false}) : Result<>();
   // The gateway that carries out the upgrade has the token, which was stored before it.
-  if (!set && set.error().message.find(kTokenIsOnlyStored) == std::string::npos)
+  if (!set && set.error().message.find(tercet::cluster::kTokenIsOnlyStored) == std::string::npos)
     return tl::unexpected(set.error());
   const bool only_opens = opens && wasm.empty() && !request.force && !request.names_a_setting();
   Result<api::GuestView> guest =

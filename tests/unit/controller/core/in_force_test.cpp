@@ -104,6 +104,7 @@ TEST_F(TenantsTokens, AreInDoubtOnlyAtALeaderThatCouldNotHearOfItsSuccessor) {
   world.fabric.mend(second, sim::Etcd::kMachine);
   world.fabric.mend(sim::Etcd::kMachine, second);
   ASSERT_TRUE(eventually([&] { return controllers.at(second).controller->leads(); }, 30s));
+  wait(500ms);
   ASSERT_TRUE(chief.leads());
   EXPECT_TRUE(chief.may_have_a_successor());
 }

@@ -2,8 +2,8 @@
 #include <gtest/gtest-spi.h>
 
 #include "archiver/core/missed_stops.h"
-#include "archiver/core/pruned_stops.h"
 #include "cluster/records/past_page.h"
+#include "cluster/records/pruned_stops.h"
 #include "controller/past/successions.h"
 #include "controller/policy/timings.h"
 #include "controller/state/register_choice.h"
@@ -296,7 +296,7 @@ TEST_F(AnEtcdOfFormat5, KeepsAGuestThatRunsThoughManyWereStoppedAroundIt) {
 }
 
 TEST(PrunedStops, TakeOneRangeForEachRunOfIds) {
-  archive::PrunedStops stops;
+  cluster::format5::PrunedStops stops;
   for (const uint64_t id : {3, 5, 9, 4, 2}) stops.add({id}, 0);
   stops.add({6}, 1);
   EXPECT_EQ(stops.ranges.size(), 3u);

@@ -1,8 +1,8 @@
-#include "controller/commands/token_waiters.h"
+#include "controller/reconcile/token_waiters.h"
 
 #include <fmt/format.h>
 
-#include "common/model/token_not_in_force.h"
+#include "cluster/records/token_not_in_force.h"
 
 namespace tercet::controller {
 namespace {
@@ -57,7 +57,7 @@ void TokenWaiters::answer(const Waiter& waiter) const {
                      "{} {} may not have it yet, and may still take the "
                      "earlier token. It is in force once a gateway that is up serves {}: see "
                      "`tercet status`",
-                     kTokenIsOnlyStored, fmt::join(laggards, ", "),
+                     cluster::kTokenIsOnlyStored, fmt::join(laggards, ", "),
                      state_.find(waiter.guest)->name()));
 }
 

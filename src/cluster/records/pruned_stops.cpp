@@ -1,8 +1,8 @@
-#include "archiver/core/pruned_stops.h"
+#include "cluster/records/pruned_stops.h"
 
 #include <algorithm>
 
-namespace tercet::archive {
+namespace tercet::cluster::format5 {
 
 void PrunedStops::add(GuestId guest, uint64_t forced_recoveries) {
   Range joined{guest.value, guest.value, forced_recoveries};
@@ -27,4 +27,4 @@ std::optional<uint64_t> PrunedStops::forced_recoveries_of(GuestId guest) const {
   return most;
 }
 
-}  // namespace tercet::archive
+}  // namespace tercet::cluster::format5

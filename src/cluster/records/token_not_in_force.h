@@ -3,8 +3,8 @@
 
 #include <string_view>
 
-namespace tercet {
+namespace tercet::cluster {
 
 constexpr std::string_view kTokenIsOnlyStored = "the change is stored, but";
 
-}  // namespace tercet
+}  // namespace tercet::cluster

@@ -10,13 +10,13 @@
 #include "common/base/fields.h"
 #include "common/base/ids.h"
 
-namespace tercet::archive {
+namespace tercet::cluster::format5 {
 
 struct PrunedStops {
   struct Range {
     uint64_t first = 0;
     uint64_t last = 0;
-    uint64_t forced_recoveries = 0;  // See cluster::format5::StoppedRecord.
+    uint64_t forced_recoveries = 0;  // See StoppedRecord.
 
     TERCET_FIELDS(first, last, forced_recoveries)
   };
@@ -30,4 +30,4 @@ struct PrunedStops {
   TERCET_FIELDS(ranges)
 };
 
-}  // namespace tercet::archive
+}  // namespace tercet::cluster::format5
