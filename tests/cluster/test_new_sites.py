@@ -117,6 +117,26 @@ class AnotherSet(NewSite):
         self.assertEqual(len(cluster.guest("till")["archive"]["archivers"]), 4)
         self.succeed("stop", "till", "--yes")
 
+    def test_a_stray_folder_of_another_cluster_does_not_hold_up_the_next_leader(self):
+        cluster = self.start(hosts=3, archivers=3)
+        self.await_counting()
+        self.succeed("token", "ann", "--out", cluster.folder / "ann.json")
+        self.end("a1")  # The next change is then sure to reach a3.
+        self.succeed("token", "ann", "--revoke")
+        self.lose_site()
+        saved = (cluster.folder / "archive").rename(cluster.folder / "saved")
+        self.open_new_site()
+        self.launch(*ARCHIVERS, flags=["--set=east"])
+        self.succeed("token", "bob", "--out", cluster.folder / "bob.json")
+
+        self.end("a3")
+        shutil.rmtree(self.archive_of("a3"))
+        (saved / "a3").rename(self.archive_of("a3"))
+        self.launch("a3", flags=["--set=east"])
+        self.await_counting()
+        self.launch("c1")
+        self.succeed("token", "cat", "--out", cluster.folder / "cat.json")
+
     def test_one_that_has_outlived_the_keepers_is_read_though_it_joins_late(self):
         others = ("a4", "a5", "a6")
         cluster = self.start(hosts=3, archivers=6)
