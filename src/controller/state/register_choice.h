@@ -8,7 +8,11 @@ namespace tercet::controller {
 struct RegisterCopies {
   archive::RegisterCopy own;
   std::vector<archive::RegisterCopy> archivers;
+  std::string site;  // The id of that etcd, which its copies share.
 };
+
+// For the register that is made from that site's etcd. See RegisterCopy::origins.
+std::string first_origin(const std::string& site, ByteView random);
 
 // The copy with the highest mark of those that share an origin with `own`, or of all if `own` does
 // not exist. It gets the records that only unrelated registers have: that of a lost site whose
