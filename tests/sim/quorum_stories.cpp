@@ -284,6 +284,77 @@ uint64_t archivers_are_renewed(uint64_t seed, bool tracing) {
   return run.narration.fingerprint();
 }
 
+uint64_t chosen_time_is_lost(uint64_t seed, bool tracing) {
+  Simulation::Setup setup = draw_quorum_setup(seed);
+  setup.spec.archive.value.retention = 1h;
+  setup.fleet.controllers = 2;
+  QuorumStory story(seed, tracing, setup);
+  Simulation& run = story.run;
+  const auto answer = std::make_shared<std::optional<bool>>();
+  const auto note = [&run, answer](const auto& outcome) {
+    run.narration.say("the command: {}", outcome ? "done" : outcome.error().message);
+    *answer = outcome.has_value();
+  };
+  const auto restore = [&](std::optional<WallTime> until) {
+    answer->reset();
+    story.command([=](controller::Controller& leader) {
+      leader.restore_from_archive({.name = "tally1", .replace = true, .until = until}, note);
+    });
+  };
+  story.shoppers.order(10, 1s);
+  run.pass(3s);
+  const WallTime moment = story.owner().node->process.loop.wall_time();
+  run.pass(2s);
+  story.shoppers.order(10, 1s);
+  run.pass(5s);
+  const GuestId original = story.guest();
+  const bool is_stopped = seed % 2 == 0;
+  if (is_stopped) {
+    story.command([&](controller::Controller& leader) { leader.stop("tally1", {}, note); });
+    run.await("the stop", 60s, [&] { return answer->value_or(false); });
+  }
+
+  restore(moment);
+  const auto is_listed = [&] { return !run.census.guests().empty() && story.guest() != original; };
+  TERCET_CHECK(run.world.scheduler.run_until(is_listed, 60s));  // Before it can start.
+  run.narration.say("FAULT: the fork's state is lost, and so is its time");
+  const auto& fork = *run.census.find(story.guest());
+  Machine& source = run.fleet.named(fork.spec.archive.value.origin_source->id);
+  story.later.cut_power(source, 5s);
+  source.disk.restore({});
+  for (Machine* host : seats_of(run, story.guest())) {
+    story.later.cut_power(*host, 1s);
+    FakeDisk::Image files = host->disk.image();
+    std::erase_if(files, [](const auto& file) { return file.first.starts_with("module-"); });
+    host->disk.restore(files);
+  }
+  // Archivers are asked for a time that they never had.
+  run.world.fabric.tamper = [asked = encode(moment), lost = encode(moment - 24h * 365)](
+                                const std::string& from, const std::string& to, Bytes& frame) {
+    const size_t at =
+        from.starts_with('c') && to.starts_with('a') ? frame.find(asked) : Bytes::npos;
+    if (at != Bytes::npos) frame.replace(at, asked.size(), lost);
+  };
+  if (run.random.percent(30)) {
+    run.pass(run.random.spread(1s, 20s));
+    story.later.kill(*run.fleet.leader(), 1s);
+  }
+  run.pass(120s);
+
+  if (answer->value_or(false)) run.narration.violation("a restore to a lost time has succeeded");
+  if (is_stopped) {
+    if (run.healthy(story.guest()))
+      run.narration.violation("a stopped guest serves after a restore that has failed");
+    for (int tries = 0; tries < 20 && !answer->value_or(false); ++tries) {
+      restore(std::nullopt);
+      run.pass(3s);
+    }
+  }
+  run.await("the guest to serve", 60s, [&] { return run.healthy(story.guest()); });
+  story.shoppers.check(story.guest(), Instant::max());
+  return run.narration.fingerprint();
+}
+
 uint64_t archive_falls_behind(uint64_t seed, bool tracing) {
   Simulation::Setup setup;
   setup.fleet.hosts = setup.fleet.labels = 3;

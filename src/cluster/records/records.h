@@ -257,9 +257,10 @@ struct RestoreRecord {
   int64_t begun_at = 0;  // The revision of etcd before the replay.
   bool accepts_loss = false;
   bool is_original_archived = false;  // To the end of its log.
+  bool keeps_its_time = false;        // No guest was serving to which a failure could lead back.
 
   TERCET_FIELDS(succession, generation, until, force, by, original, fence, begun_at, accepts_loss,
-                is_original_archived)
+                is_original_archived, keeps_its_time)
 };
 
 // Both exist for each record above. Parsing refuses a format that this program

@@ -120,6 +120,7 @@ void ArchiveRestorer::start(ArchiveRestore order, Done<GuestStatus> done) {
   job.order = std::move(order);
   job.done = std::move(done);
   job.is_committed = job.has_lapsed = false;
+  job.cannot_go_back.reset();
   begin(job);
 }
 
@@ -288,10 +289,16 @@ void ArchiveRestorer::commit(Job& job) {
   const ArchiveRestore& order = job.order;
   const Guest* original = job.original ? parts_.state.find(*job.original) : nullptr;
   if (job.original && !original) return end(job, was_stopped_meanwhile(order.name));
+  // The guest that an earlier attempt listed has never served, so its record knows what did.
+  const bool keeps_its_time =
+      original && job.record && job.record->original == original->id()
+          ? job.record->keeps_its_time
+          : !original || !parts_.stopper.is_archived(job.attempt->succession(), original->id());
   job.record = {job.attempt->succession(), job.attempt->generation(), order.until, order.force,
                 order.by};
   job.record->begun_at = job.begun_at;
   job.record->accepts_loss = order.accepts_loss;
+  job.record->keeps_its_time = keeps_its_time;
   if (original) {
     job.record->is_original_archived =
         parts_.stopper.is_archived(job.attempt->succession(), original->id());
@@ -325,7 +332,13 @@ void ArchiveRestorer::await_successor(Job& job) {
   job.record->original = successor;
   job.record->fence = {};
   parts_.chain.append({{cluster::keys::kRestores + job.order.name, print_record(*job.record)}});
-  if (job.done) answer_when_serving(job, successor);
+  if (!job.done) return;
+  if (!job.cannot_go_back) return answer_when_serving(job, successor);
+  // Until the seal of this continuation, an earlier successor could still have started.
+  std::exchange(job.done, nullptr)(
+      refuse(Refusal::Kind::kUndone,
+             "{}. So {} was not taken back: it goes on where it was, with all that it had",
+             job.cannot_go_back->message, job.order.name));
 }
 
 void ArchiveRestorer::answer_when_serving(Job& job, GuestId successor) {
@@ -357,9 +370,10 @@ void ArchiveRestorer::fail(Job& job, const Refusal& why) {
   }
   const bool was_committed = std::exchange(job.is_committed, true);
   // A single archiver may have had that time, while most have the end.
-  const bool gives_up_its_time =
-      was_committed && job.original && job.record->until && job.failures >= kFailuresToGoBack;
-  const bool is_caller_told = !was_committed || gives_up_its_time || job.failures == kFailuresBorne;
+  const bool gives_up_its_time = was_committed && job.original && job.record->until &&
+                                 !job.record->keeps_its_time && job.failures >= kFailuresToGoBack;
+  const bool is_caller_told =
+      !was_committed || (!gives_up_its_time && job.failures == kFailuresBorne);
   // With no guest listed there is none to stop, so nothing else would end it.
   if (was_committed && is_caller_told && !job.original) return end(job, tl::unexpected(why));
 
@@ -369,6 +383,7 @@ void ArchiveRestorer::fail(Job& job, const Refusal& why) {
     TERCET_PROBE("controller: gave up going back in time");
     context_.log(
         fmt::format("{}: it cannot go back in time, so it is to go on where it was", name));
+    job.cannot_go_back = why;
     job.record->until.reset();
     job.failures = 0;
     parts_.chain.append({{cluster::keys::kRestores + name, print_record(*job.record)}});
@@ -383,18 +398,14 @@ void ArchiveRestorer::fail(Job& job, const Refusal& why) {
     if (successor) answer_when_serving(job, successor->id());
     return;
   }
-  if (gives_up_its_time) {
-    return std::exchange(job.done, nullptr)(
-        refuse(Refusal::Kind::kUnavailable,
-               "{}. So {} is being restored at its latest state instead: see `tercet status`",
-               why.message, name));
-  }
   std::exchange(job.done, nullptr)(
-      was_committed ? refuse(Refusal::Kind::kUnavailable,
-                             "{}. The restore has begun, so {} does not serve meanwhile. It is "
-                             "tried again until it succeeds, or the guest is stopped",
-                             why.message, name)
-                    : tl::unexpected(why));
+      was_committed
+          ? refuse(Refusal::Kind::kUnavailable,
+                   "{}. The restore has begun, so {} does not serve meanwhile. It is "
+                   "tried again{} until it succeeds, the guest is stopped, or a restore "
+                   "with --replace takes its place",
+                   why.message, name, job.cannot_go_back ? ", now to go on where it was," : "")
+          : tl::unexpected(why));
 }
 
 void ArchiveRestorer::end(Job& job, const Outcome<GuestStatus>& outcome) {

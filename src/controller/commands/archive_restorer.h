@@ -18,8 +18,12 @@
 // tried again from step 1, by whichever controller leads, and the original stays held. So it is if
 // the successor's hosts lose the archiver that has its state. A later generation fences an earlier
 // one and goes on from all that it did, so any step may be repeated. The original serves on
-// if most archivers have lost the succession, and with it the seal. An order to go back in time
-// that keeps failing becomes one for a continuation.
+// if most archivers have lost the succession, and with it the seal.
+//
+// An order to go back in time may fail for good, since one archiver alone may have that time.
+// Invariant: a failure leaves nothing serving but what served before the order. So if the original
+// was archived to its end, the order becomes one for its continuation, and the caller is told of
+// the failure once that is listed. Any other order keeps its time, and nothing serves meanwhile.
 
 #pragma once
 
@@ -63,6 +67,7 @@ class ArchiveRestorer {
     std::unique_ptr<SuccessionReplay> attempt;  // From step 1 to step 7.
     std::optional<GuestId> original;            // That the attempt replaces.
     unsigned failures = 0;                      // Since it was committed.
+    std::optional<Refusal> cannot_go_back;      // Why, once it is an order for a continuation.
     bool has_lapsed = false;  // A leader of an earlier release has let the original serve again.
     Store::Revision begun_at = 0;  // The attempt.
     uint64_t lot = 0;              // Likewise. See Deployment.
