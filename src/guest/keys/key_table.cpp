@@ -25,6 +25,7 @@ KeyTable::KeyTable(const GuestSpec& spec, Format format, const Memories& memorie
              &history_),
       forgotten_(state.forgotten),
       inherited_seed_(std::move(state.inherited_seed)),
+      inherited_since_(state.inherited_since.value),
       restored_at_(state.restored_at),
       knows_its_past_(spec.archive.value.knows_its_past()),
       arrivals_(state.arrivals.begin(), state.arrivals.end()) {
@@ -42,7 +43,8 @@ KeyTable::State KeyTable::state() const {
           restored_at_,
           {arrivals_.begin(), arrivals_.end()},
           {reads_.state()},
-          {uuids_.state()}};
+          {uuids_.state()},
+          {inherited_since_}};
 }
 
 size_t KeyTable::State::memory_in_use() const {
@@ -288,8 +290,10 @@ std::optional<ColdKeys::State> KeyTable::export_cold(VirtualTime now) const {
   return state;
 }
 
-void KeyTable::inherit(Bytes seed, const ForgottenKeys::State& forgotten) {
+void KeyTable::inherit(Bytes seed, const ForgottenKeys::State& forgotten,
+                       std::optional<Stamp> since) {
   inherited_seed_ = std::move(seed);
+  inherited_since_ = since;
   forgotten_.add_all(forgotten);
 }
 

@@ -51,12 +51,13 @@ class KeyTable {
     std::vector<Arrival> arrivals;
     Since<Format::kFifth, ReplyQueue::State> reads;
     Since<Format::kFifth, KeyHistory::State> uuids;
+    Since<Format::kSixth, std::optional<Stamp>> inherited_since;  // See KeyJudge::keys_since().
 
     size_t memory_in_use() const;
     size_t history_in_use() const;
 
     TERCET_FIELDS(replies, history, forgotten, clocks, inherited_seed, restored_at, arrivals, reads,
-                  uuids)
+                  uuids, inherited_since)
   };
 
   enum class Finding : uint8_t { kNew, kUsed, kTooOld, kTooNew, kNoRoom };
@@ -174,7 +175,8 @@ class KeyTable {
   const Bytes& inherited_seed() const { return inherited_seed_; }
   // If it was restored as a fork, and so refuses every older key.
   std::optional<Stamp> forked_at() const { return knows_its_past_ ? std::nullopt : restored_at_; }
-  void inherit(Bytes seed, const ForgottenKeys::State& forgotten);
+  std::optional<Stamp> inherited_since() const { return inherited_since_; }
+  void inherit(Bytes seed, const ForgottenKeys::State& forgotten, std::optional<Stamp> since);
 
  private:
   using Record = ReplyQueue::Record;
@@ -218,6 +220,7 @@ class KeyTable {
   KeyHistory uuids_;
   ForgottenKeys forgotten_;
   Bytes inherited_seed_;
+  std::optional<Stamp> inherited_since_;
   std::optional<Stamp> restored_at_;
   bool knows_its_past_;  // Then no key that it lacks has led to a call.
   std::deque<Arrival> arrivals_;

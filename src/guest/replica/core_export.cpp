@@ -88,6 +88,7 @@ ExportedCore core_for_backup(ExportSource source) {
                     .has_orphans = source.plain.has_orphans,
                     .last_call = source.plain.calls.last_number(),
                     .orphaned_calls = source.plain.orphaned_calls};
+  core.keys_since = source.keys.keys_since();
   core.webhooks = source.plain.agenda.value.outbox.in_flight();
   if (source.plain.halt) core.halt_reason = source.plain.halt->payload.view();
   core.requests.forget_clients();

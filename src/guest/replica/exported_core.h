@@ -39,6 +39,13 @@ struct ExportedLifecycle {
   TERCET_FIELDS(format, handover, withheld)
 };
 
+// See KeyJudge::keys_since().
+struct ExportedKeysSince {
+  Stamp stamp = 0;
+
+  TERCET_FIELDS(stamp)
+};
+
 // Of stored calls and the requests that await them, all that is not in the store.
 struct ExportedStoredWork {
   static ExportedStoredWork of(const StoredCallSender& calls, AwaitingRequests::State awaiting,
@@ -80,6 +87,7 @@ struct ExportedCore {
   std::vector<OutboxSender::InFlight> webhooks;  // The open calls that are the outbox's.
   std::optional<ExportedLifecycle> lifecycle;
   ExportedStoredWork stored;
+  std::optional<Stamp> keys_since;
 
   TERCET_FIELDS(process, was_ready, halt_reason, key_seed, forgotten, requests, crashed,
                 has_orphans, batches, last_call, orphaned_calls, streams)

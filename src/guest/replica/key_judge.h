@@ -66,6 +66,10 @@ class KeyJudge {
   void on_request(const ClientInput& request, VirtualTime now);
   void on_logged_token(const CheckedToken& token, VirtualTime now);
 
+  // When the first guest began whose keys this one has. An earlier request to its name went to
+  // another guest. Empty if it was restored from a state of format 5 or older.
+  std::optional<Stamp> keys_since() const;
+
   const KeyHasher& hasher() const { return hasher_; }
   KeyTable& table() { return table_; }
   const KeyTable& table() const { return table_; }

@@ -9,6 +9,7 @@
 #include "common/base/codec.h"
 #include "common/base/compression.h"
 #include "common/exchange/large_body.h"
+#include "common/exchange/siblings.h"
 #include "common/model/format3_checked_key.h"
 #include "common/spec/replica_memory.h"
 #include "guest/process/message_rules.h"
@@ -33,6 +34,7 @@ constexpr size_t kMostRoomForTheCore = 256 << 20;
 // What a waiting input or a batch takes in memory, beside its bytes.
 constexpr size_t kWeightOfAnItem = 64;
 constexpr Duration kMaxAge = 24h * 36'500;
+constexpr Stamp kLatestOrigin = WallTime::max().time_since_epoch() / 1ms;
 // Every snapshot lists the runs. A guest has a few hundred, or more for a while after upgrades.
 constexpr size_t kMaxRuns = 4096;
 constexpr uint64_t kMaxCount = uint64_t{1} << 62;
@@ -99,7 +101,7 @@ using ExportedPart =
                  Format, std::vector<ExportedCall>, ExportedUuids,
                  std::vector<OutboxSender::InFlight>, ExportedColdPages, cold::PageHash,
                  ColdKeys::State, ExportedSidePages, ExportedLifecycle, ExportedUuidsApart,
-                 ExportedStoredWork>;
+                 ExportedStoredWork, ExportedKeysSince>;
 using RunKind = KeyTable::RunKind;
 
 class ExportWriter {
@@ -475,6 +477,13 @@ class ExportReader {
     return {};
   }
 
+  Result<> add(ExportedKeysSince since) {
+    if (!format_rules::refuses_late_repeats(spec_.format)) return fail("it needs format 6");
+    if (since.stamp < 0 || since.stamp > kLatestOrigin) return fail("its keys' age is malformed");
+    keys_since_ = since.stamp;
+    return {};
+  }
+
   // `size` is that of its part.
   Result<Bytes> finish(ExportedCore core, size_t size) {
     core.webhooks = std::move(webhooks_);
@@ -489,7 +498,7 @@ class ExportReader {
     core.process = std::move(*process);
     if (!keys_.has_room_for_all_admitted() && !is_from_an_archiver(spec_))
       return fail("it must remember more idempotency keys than its key-history has room for");
-    keys_.inherit(core.key_seed, core.forgotten);
+    keys_.inherit(core.key_seed, core.forgotten, keys_since_);
     return import_core(std::move(core), keys_.state(), spec_.format);
   }
 
@@ -538,6 +547,7 @@ class ExportReader {
   std::vector<ExportedCall> whole_calls_;
   std::vector<OutboxSender::InFlight> webhooks_;
   ExportedStoredWork stored_;
+  std::optional<Stamp> keys_since_;
   std::optional<ExportedLifecycle> lifecycle_;
   size_t blocks_ = 0;
   size_t table_pages_ = 0;
@@ -567,6 +577,8 @@ std::optional<Bytes> write_export(Engine& engine, const Memories& memories, Expo
   writer.add_pages(*memories.files, true,
                    [&](size_t page) { return may_go_back || volume.is_in_use(page); });
   if (core.lifecycle) writer.add_lifecycle(*core.lifecycle, memories);
+  if (core.keys_since && format_rules::refuses_late_repeats(engine.format()))
+    writer.add(ExportedKeysSince{std::clamp<Stamp>(*core.keys_since, 0, kLatestOrigin)});
   writer.add_keys(engine.keys(), engine.supervisor().process().now());
   if (!core.whole_calls.empty()) writer.add(core.whole_calls);
   if (!core.webhooks.empty()) writer.add(core.webhooks);
@@ -681,6 +693,8 @@ Result<Bytes> read_export(ByteView state, const GuestSpec& spec, Memories& memor
       TERCET_TRY(reader.add(std::move(*webhooks)));
     } else if (auto* stored = std::get_if<ExportedStoredWork>(&*part)) {
       TERCET_TRY(reader.add(std::move(*stored)));
+    } else if (const auto* since = std::get_if<ExportedKeysSince>(&*part)) {
+      TERCET_TRY(reader.add(*since));
     } else if (const auto* format = std::get_if<Format>(&*part)) {
       if (*format > spec.format) return fail("it needs format {}", number_of(*format));
     } else if (frames.at_end()) {

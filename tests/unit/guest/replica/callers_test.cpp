@@ -1,6 +1,6 @@
 // Idempotency keys in format 4: whose they are, when they are freed, and how long they last.
 #include <absl/strings/ascii.h>
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include <deque>
 #include <random>
@@ -241,12 +241,19 @@ TEST_F(RepeatsOfSiblings, GoByTheShortestLifetimeSinceTheirCall) {
 }
 
 // See journal/bugs/restored-namesake-took-a-repeat.md.
-TEST_F(RepeatsOfSiblings, OpenBugAreTakenByTheContinuationOfANewerNamesake) {
+TEST_F(RepeatsOfSiblings, AreRefusedByEveryContinuationOfANewerNamesake) {
   const WallTime made = spec.born - 1s;
   ASSERT_EQ(repeat("key", made).status, 410);
-  driver = driver.successor();
-  const uint16_t status = repeat("key", made).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 410), "200");
+  const WallTime in_its_life = calendar() - 1s;
+  ASSERT_EQ(repeat("answered", in_its_life).status, 200);
+  for (const std::string key : {"lost with the first", "lost with the second"}) {
+    driver = driver.successor();
+    EXPECT_EQ(repeat("key", made).body, problem::kOlderThanGuest.body);
+    EXPECT_TRUE(repeat("answered", in_its_life).replayed);
+    EXPECT_EQ(repeat(key, in_its_life).status, 200);
+  }
+  driver.run_for(30s);
+  EXPECT_EQ(repeat("key", made).body, problem::kKeyTooOld.body) << "or a webhook is sent as new";
 }
 
 TEST_F(KeysOfCallers, AnUpgradeChangesWhichHeadersAreCompared) {
