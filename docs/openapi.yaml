@@ -1409,7 +1409,7 @@ components:
 
     Shard:
       type: [object, "null"]
-      description: The guest is named SERVICE.NUMBER, and the headers of its key_scope choose the shard of a request to SERVICE.
+      description: The guest is named SERVICE.NUMBER, and the headers of its key_scope choose the shard of a request to SERVICE. A new shard is deployed with no caller_token, and is closed to clients and other guests until its token is set or removed.
       properties:
         service: {type: string}
         number: {type: integer}

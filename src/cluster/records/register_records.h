@@ -55,10 +55,11 @@ struct SuccessionRecord {
   std::string set;
   bool was_starting = false;                // It had taken no input when the stop began.
   std::optional<FinalBackup> final_backup;  // Of the last generation that had one.
+  bool was_unopened = false;  // It was a shard of a service whose deployment had not ended.
 
   bool is_live() const { return stage == Stage::kLive; }
   TERCET_FIELDS(name, tenant, guest, generation, stage, number, last_whole, end_number, set,
-                was_starting, final_backup)
+                was_starting, final_backup, was_unopened)
 };
 
 }  // namespace tercet::cluster

@@ -49,6 +49,16 @@ bool intrudes_on(const GuestSpec& one, const GuestSpec& other) {
 
 }  // namespace
 
+// The register withdraws it when the shard is opened, so each service has its own.
+std::string token_hash_until_opened(const Shard& shard) {
+  constexpr size_t kZeros = 32;
+  return std::string(kZeros, '0') + to_hex(sha256(shard.salt)).substr(kZeros);
+}
+
+bool is_unopened_shard(const GuestSpec& spec) {
+  return spec.shard.value && spec.caller_token_hash == token_hash_until_opened(*spec.shard.value);
+}
+
 bool clash_over_a_service(const GuestSpec& one, const GuestSpec& other) {
   return intrudes_on(one, other) || intrudes_on(other, one);
 }

@@ -18,6 +18,12 @@ Result<std::string> choose_shard(const GuestSpec& called, bool names_that_shard,
 // Whether both are shards of one service, and so divide the requests alike.
 bool are_of_one_service(const GuestSpec& one, const GuestSpec& other);
 
+// A deployment that fails stops the shards that it has started, so none may have answered anybody.
+// A new shard has this as its caller_token_hash, which no token has, until its tenant sets or
+// removes its token. Unlike kClosedToCallers, it keeps the tenant's other guests out too.
+std::string token_hash_until_opened(const Shard& shard);
+bool is_unopened_shard(const GuestSpec& spec);
+
 // Whether one is a shard, and the other is a stranger that takes a name of its service.
 bool clash_over_a_service(const GuestSpec& one, const GuestSpec& other);
 

@@ -128,7 +128,8 @@ bool SuccessionReplay::never_served(const archive::SuccessionSummary& summary,
   });
 }
 
-// Of several guests that have had the name, it is the one that had it last.
+// Of several guests that have had the name, it is the one that had it last. The shard of a
+// deployment that failed has answered nobody, and so comes after all others.
 Outcome<> SuccessionReplay::choose_succession(const Listings& answers) {
   const archive::SuccessionSummary* newest = nullptr;
   ArchiverAddress holder;
@@ -142,7 +143,8 @@ Outcome<> SuccessionReplay::choose_succession(const Listings& answers) {
     const auto is_recent = [](const auto& found) { return found && !found->name.empty(); };
     const bool is_in_order = is_recent(record) && (!rivals || rivals->number > 0) &&
                              (is_recent(rivals) || own.tenant == rival.tenant);
-    return std::tuple(is_in_order ? record->number : 0, own.born, own.replayable);
+    const bool was_open = !record || !record->was_unopened;
+    return std::tuple(was_open, is_in_order ? record->number : 0, own.born, own.replayable);
   };
   for (const auto& [archiver, summaries] : answers) {
     if (order_.succession && std::ranges::count(summaries, *order_.succession,

@@ -13,6 +13,7 @@
 #include "common/base/format_rules.h"
 #include "common/base/json_members.h"
 #include "common/model/caller_identity.h"
+#include "common/model/shard_choice.h"
 #include "common/spec/data_quota.h"
 #include "controller/commands/host_name.h"
 #include "controller/commands/shard_checks.h"
@@ -336,6 +337,11 @@ Outcome<Deployment> admit(ByteView body, const Applicant& applicant,
   Result<Deployment> deployment = prepare(asked, module, applicant.rules.timing);
   if (!deployment) return refuse(Kind::kInvalid, "{}", deployment.error().message);
   if (asked.caller_token.empty()) deployment->spec.caller_token_hash = provenance.caller_token_hash;
+  if (asked.shard && !origin) {
+    if (!asked.caller_token.empty())
+      return refuse(Kind::kInvalid, "a new shard is closed: set its token once all shards serve");
+    deployment->spec.caller_token_hash = token_hash_until_opened(*asked.shard);
+  }
   if (origin) {
     deployment->file = {applicant.tenant.value_or(provenance.former_tenant), provenance.former_name,
                         provenance.salvaged};

@@ -3,10 +3,25 @@
 #include "cluster/records/keys.h"
 #include "common/base/check.h"
 #include "common/base/probe.h"
+#include "common/model/shard_choice.h"
 
 namespace tercet::controller {
 
 using Stage = cluster::SuccessionRecord::Stage;
+
+namespace {
+
+bool is_of_unopened_service(const GuestSpec& spec, const ClusterState& state) {
+  if (!is_unopened_shard(spec)) return false;
+  const Shard& shard = *spec.shard.value;
+  for (uint32_t number = 0; number < shard.count; ++number) {
+    const Guest* other = state.find(Shard::name_of(shard.service, number));
+    if (other && !is_unopened_shard(other->record.spec)) return false;
+  }
+  return true;
+}
+
+}  // namespace
 
 Successions::Successions(const cluster::Context& context, const ClusterState& state,
                          Register& records, RegisterReplicator& replicator, Past& past)
@@ -121,7 +136,7 @@ bool Successions::has_later_service(GuestId succession) const {
   const std::optional<Record> own = find(succession);
   if (!own || own->name.empty()) return false;
   const auto is_later = [&, first = Shard::name_of(own->name, 0)](const Record& other) {
-    return other.name == first && other.number > own->number;
+    return other.name == first && other.number > own->number && !other.was_unopened;
   };
   const auto is_later_unpacked = [&](const auto& each) {
     return each.second.tenant == own->tenant && is_later(each.second);
@@ -231,6 +246,7 @@ void Successions::end(const Guest& guest, const Ending& ending) {
   record.generation = spec.archive.value.generation;
   record.set = spec.archive.value.set;
   record.was_starting = ending.was_starting;
+  record.was_unopened = is_of_unopened_service(spec, state_);
   if (ending.is_archived_to_its_end) record.last_whole = spec.id;
   // Two guests may end in the same state, if one went on from the other's file and did nothing.
   Record earlier{.tenant = spec.tenant, .stage = Stage::kEnded, .end_number = last_number_ + 1};

@@ -55,7 +55,7 @@ class Successions {
   // Whether the guest of that generation left a final backup. No register hears of a file that is
   // restored on another cluster, so one that was not seen to be used may have been.
   bool may_have_moved(GuestId succession, uint64_t generation) const;
-  // Whether its name has since been that of a service with shards.
+  // Whether its name has since been that of a service with shards, which was opened.
   bool has_later_service(GuestId succession) const;
 
   // Whether the register can take the name of a guest that is about to be listed. `replaced` goes

@@ -30,6 +30,7 @@ class SiblingCalls::SiblingCall {
         guest_(caller.id),
         is_caller_restored_(caller.archive.value.restored_as != RestoredAs::kNothing),
         tenant_(caller.tenant),
+        shard_(caller.shard.value),
         callee_(std::move(callee)),
         handler_(std::move(handler)),
         may_have_arrived_(handler_.inherited) {}
@@ -129,6 +130,10 @@ class SiblingCalls::SiblingCall {
       return give_up();
     }
     missing_since_.reset();
+    // The shards of one service stand or fall together, and may need each other to start.
+    if (is_unopened_shard(*callee.spec) &&
+        !(shard_ && shard_->is_beside(*callee.spec->shard.value)))
+      return send_again("the deployment of " + callee_ + " has not ended");
     if (may_have_arrived_ && is_a_namesake(*callee.spec)) return end_at_a_namesake();
     if (may_have_arrived_ &&
         owner_.loop_.wall_time() - made_ >= repeat_window(request, *callee.spec))
@@ -271,6 +276,7 @@ class SiblingCalls::SiblingCall {
   const GuestId guest_;
   const bool is_caller_restored_;
   const std::string tenant_;
+  const std::optional<Shard> shard_;  // The caller's.
   const std::string callee_;
   const gateway::CallHandler handler_;
   std::optional<RealTime> missing_since_;  // The callee has not been listed since then.

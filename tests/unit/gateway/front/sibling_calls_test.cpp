@@ -4,6 +4,7 @@
 
 #include "common/exchange/problems.h"
 #include "common/exchange/siblings.h"
+#include "common/model/shard_choice.h"
 #include "gateway/front/call_target.h"
 #include "sim/fakes/world.h"
 
@@ -126,6 +127,28 @@ TEST_F(SiblingCallsTest, AWebhookGoesToANewDeploymentThatCannotHaveHadIt) {
   EXPECT_GE(made_at.value(), callee.born);
   reply({200});
   EXPECT_EQ(result.value().status, 200);
+}
+
+TEST_F(SiblingCallsTest, AShardIsCalledOnlyByItsOwnServiceUntilItIsOpened) {
+  callee.name = "books";
+  callee.shard = {Shard{"service", 0, 2, "salt"}};
+  callee.caller_token_hash = token_hash_until_opened(*callee.shard.value);
+  place(1s);
+  pass(2s);
+  EXPECT_TRUE(keys.empty());
+  EXPECT_EQ(result.value().headers, "Tercet-Not-Sent: true\r\n");
+
+  shop.shard = {Shard{"service", 1, 2, "salt"}};
+  place();
+  EXPECT_EQ(keys.size(), 1u);
+  reply({200});
+
+  shop.shard = {Shard{"another", 1, 2, "pepper"}};
+  place();
+  EXPECT_EQ(keys.size(), 1u);
+  callee.caller_token_hash = kClosedToCallers;
+  pass(1s);
+  EXPECT_EQ(keys.size(), 2u);
 }
 
 TEST_F(SiblingCallsTest, ACalleeOfFormat5GetsNoRepeatBeyondItsKeysLifetime) {
