@@ -3,10 +3,13 @@
 import concurrent.futures
 import itertools
 import shutil
+import signal
 import subprocess
 import threading
+import time
 
 from harness import TERCET, ClusterTest, fresh_key, request, tercet, wait_until, wasm
+from tills import PAYMENT, TillTest
 
 MERCHANTS = [f"merchant-{number}" for number in range(40)]
 
@@ -179,6 +182,60 @@ class Commands(ServiceTest):
         self.assertRefused(cluster.run("restore", "shop", "--from-archive", check=False), "--shards")
         cluster.run("restore", "shop", "--from-archive", "--shards=2")
         self.assertEqual(self.names(), ["shop.0", "shop.1"])
+
+    def test_a_shard_that_is_restored_lacks_what_its_service_has_withdrawn(self):
+        cluster = self.start(hosts=9, archivers=1)
+        self.open_service("--caller-token=stolen", "--allow-call=http://bank.tercet")
+        (file := cluster.folder / "secret").write_text("fresh")
+        cluster.run("secret", "set", "shop", "bank", file)
+        cluster.run("stop", "shop.0", "--yes")
+        for change in ("caller-token", "shop", file), ("secret", "remove", "shop", "bank"), ("upgrade", "shop", "--no-calls"):
+            self.assertRefused(cluster.run(*change, check=False), "lacks shop.0")
+        cluster.run("stop", "shop.1", "--yes")
+        said = cluster.run("restore", "shop", "--from-archive", "--shards=2").stderr
+        for lost in "callers' token", "--secret", "--allow-call":
+            self.assertIn(lost, said)
+        for token, status in ("fresh", 200), ("stolen", 401):
+            headers = fresh_key() | {"Authorization": f"Bearer {token}"}
+            self.assertEqual(cluster.insist("shop.0", "POST", "/", "h", headers).status, status)
+        self.assertEqual(cluster.guest("shop.0")["secrets"], [])
+
+
+class FailedDeployments(TillTest):
+    """There are hosts for only one shard."""
+    DEPLOY = ("deploy", "till", wasm("payments"), "--shards=2", "--shard-by=Merchant")
+
+    def freeze_a_deployment(self):
+        """Returns None if it ended first."""
+        deployment = self.begin(*self.DEPLOY)
+        wait_until("the first shard is listed", lambda: deployment.poll() is not None or self.cluster.guest("till.0"))
+        deployment.send_signal(signal.SIGSTOP)
+        if self.cluster.guest("till.0"):
+            return deployment
+        deployment.send_signal(signal.SIGCONT)
+        deployment.communicate()
+        return None
+
+    def test_a_shard_has_answered_no_other_guest(self):
+        cluster = self.start(hosts=5)
+        cluster.deploy("shop", "go_between", "--env=BANK=http://till.0.tercet/transfer", "--allow-call=http://till.0.tercet")
+        deployment, key = wait_until("a deployment is frozen midway", self.freeze_a_deployment), fresh_key()
+        cluster.insist("shop", "POST", "/", PAYMENT, key | {"Prefer": "respond-async"})
+        time.sleep(1)  # For the shard to answer, if it would.
+        deployment.send_signal(signal.SIGCONT)
+        self.assertIn("cannot place", deployment.communicate()[0])
+        reply = cluster.insist("shop", "POST", "/", PAYMENT, key, timeout=15)
+        self.assertEqual(reply.status, 502)
+        self.assertIn(b"was not carried out", reply.body)
+
+    def test_the_guest_that_had_the_name_comes_back_exactly(self):
+        cluster = self.start(hosts=5, archivers=1)
+        cluster.deploy("till")
+        self.assertEqual(self.pay(), 1)
+        cluster.run("stop", "till", "--yes")
+        self.assertRefused(cluster.run(*self.DEPLOY, check=False), "cannot place till.1")
+        cluster.run("restore", "till", "--from-archive")
+        self.assertEqual(self.pay(), 2)
 
 
 class Faults(ServiceTest):

@@ -172,6 +172,25 @@ void Withdrawals::note_change(const GuestSpec& before, const GuestSpec& spec) {
   std::ranges::set_difference(then, now, std::inserter(lost, lost.end()));
   std::ranges::set_difference(now, then, std::inserter(gained, gained.end()));
   write(spec, lost, gained);
+  if (spec.shard.value && !lost.empty()) withdraw_from_missing_shards(spec, lost, gained);
+}
+
+// A command changes a service shard by shard, and cannot reach one that is stopped or lost. Of what
+// is new, that one gains only a token to take the withdrawn one's place.
+void Withdrawals::withdraw_from_missing_shards(const GuestSpec& spec, const Prints& lost,
+                                               const Prints& gained) {
+  Prints token;
+  if (const SettingPrint print = print_of_token(spec.caller_token_hash);
+      gained.contains(print) && !spec.caller_token_hash.empty())
+    token.insert(print);
+  const Shard& shard = *spec.shard.value;
+  GuestSpec missing = spec;
+  for (uint32_t number = 0; number < shard.count; ++number) {
+    missing.name = Shard::name_of(shard.service, number);
+    if (state_.find(missing.name)) continue;
+    write(missing, lost, token);
+    note_unpacked(withdrawn_key(missing.tenant, missing.name));
+  }
 }
 
 // What the record says already keeps its version, so that a later word on it still counts.

@@ -45,6 +45,8 @@ class Withdrawals {
   void note_stop(const cluster::GuestRecord& guest);
   void note_change(const GuestSpec& before, const GuestSpec& spec);
   void note_encrypted_changes();
+  void withdraw_from_missing_shards(const GuestSpec& spec, const Prints& lost,
+                                    const Prints& gained);
   void write(const GuestSpec& spec, const Prints& lost, const Prints& gained);
   void add(const GuestSpec& spec, const cluster::WithdrawnRecord& news);
   void prune_in_format_5(const GuestSpec& spec);

@@ -62,8 +62,8 @@ Result<> for_guest_or_shards(const client::Cluster& cluster, const std::string& 
   }
   if (missing.empty() || needed == ShardsNeeded::kListed) return {};
   return fail(
-      "that is done only for the shards that are there. One that is restored will lack this "
-      "change, and may have a withdrawn token or secret: then repeat this with that shard's name");
+      "that is done only for the shards that are there. One that is restored loses what this has "
+      "withdrawn, but may lack the rest of the change: then repeat this with that shard's name");
 }
 
 Result<std::string> summarize_guest_or_shards(
@@ -107,7 +107,7 @@ Result<> deploy_shards(const client::Cluster& cluster, const api::DeployRequest&
   }
   api::DeployRequest each = service;
   each.shard = {service.name, 0, count, node::draw_token()};
-  each.caller_token = node::draw_token();  // Nobody has it.
+  each.caller_token.clear();  // See token_hash_until_opened().
   Result<> done;
   for (; done && each.shard->number < count; ++each.shard->number) {
     each.name = Shard::name_of(service.name, each.shard->number);

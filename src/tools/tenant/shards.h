@@ -18,7 +18,7 @@ struct Target {
   std::string name;
   std::string suffix;
 };
-// A shard that is restored brings back what was changed in its absence, such as a token. So a
+// A shard that is restored lacks what was added in its absence, such as a secret. So a
 // change needs all shards: it is made to those that are there, and then fails if one is missing.
 enum class ShardsNeeded { kListed, kAll };
 // Calls `act` for the guest of that name. If there is none, it does so for each shard of that
@@ -37,8 +37,8 @@ Result<std::string> summarize_guest_or_shards(
 Result<> restore_shards(const client::Cluster& cluster, const std::string& service, uint32_t count,
                         bool replaces, const std::function<Result<>(const Target&)>& restore);
 
-// Deploys each shard with `deploy`, closed to callers, and then opens them all. If one fails, it
-// stops the others, which no caller has reached.
+// Deploys each shard with `deploy`, closed to clients and guests, and then opens them all. If one
+// fails, it stops the others, which no caller has reached.
 Result<> deploy_shards(const client::Cluster& cluster, const api::DeployRequest& service,
                        uint32_t count,
                        const std::function<Result<>(const api::DeployRequest&)>& deploy);
