@@ -1,14 +1,20 @@
 """`tercet backup` and `restore`, and `deploy --protect`."""
 
 import concurrent.futures
+import contextlib
 import fcntl
 import hashlib
 import json
 import os
 import pty
+import socket
 import subprocess
+import threading
+import time
+import urllib.parse
 import uuid
 
+import faults
 from harness import TERCET, ClusterTest, Outside, fresh_key, request, tercet, uuid7, wait_until, wasm
 
 TRANSFER = json.dumps({"from": 0, "to": 1, "amount": 5})
@@ -16,6 +22,26 @@ TRANSFER = json.dumps({"from": 0, "to": 1, "amount": 5})
 
 def with_checksum(content):
     return content + hashlib.sha256(content).digest()
+
+
+def slow_down_downloads(door, server):
+    """Passes connections on, until `door` is closed. Each piece of a download takes 6 s."""
+    def carry(source, sink):
+        with contextlib.suppress(OSError), source:
+            while piece := source.recv(1 << 16):
+                if b"application/octet-stream" in piece:
+                    for at in range(12):
+                        sink.sendall(piece[at:at + 1])
+                        time.sleep(0.5)
+                    piece = piece[12:]
+                sink.sendall(piece)
+            sink.shutdown(socket.SHUT_WR)
+
+    with contextlib.suppress(OSError):
+        while True:
+            ends = door.accept()[0], socket.create_connection(server)
+            for pair in ends, ends[::-1]:
+                threading.Thread(target=carry, args=pair, daemon=True).start()
 
 
 class Backups(ClusterTest):
@@ -230,6 +256,25 @@ class Backups(ClusterTest):
 
 
 class BackupsAmongFaults(ClusterTest):
+    def test_a_frozen_seat_is_not_waited_for(self):
+        cluster = self.start(hosts=3, archivers=0)
+        cluster.deploy("shop", "payments", "--data-mib=8192")  # A host is given minutes to export so much.
+        with concurrent.futures.ThreadPoolExecutor() as pool, faults.paused(cluster, cluster.seats("shop")[0]):
+            backup = pool.submit(cluster.run, "backup", "shop", cluster.folder / "shop.backup")
+            wait_until("the backup has ended", backup.done)
+        backup.result()
+
+    def test_a_link_may_be_slow(self):
+        cluster = self.start(hosts=3, archivers=0)
+        cluster.deploy("shop")
+        settings = json.loads(cluster.file.read_text())
+        door = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        leader = urllib.parse.urlsplit(settings["controllers"][0])
+        threading.Thread(target=slow_down_downloads, args=(door, (leader.hostname, leader.port)), daemon=True).start()
+        far = cluster.folder / "far.json"
+        far.write_text(json.dumps(settings | {"controllers": [f"http://127.0.0.1:{door.getsockname()[1]}"]}))
+        tercet("backup", "shop", cluster.folder / "shop.backup", "--cluster", far)
+
     def test_each_has_all_that_was_answered_before_it_while_nodes_die_under_load(self):
         cluster = self.start(hosts=7, gateways=2)
         name = self.start_load(["h1,h2,h3"]).guests[0]

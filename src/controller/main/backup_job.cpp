@@ -43,7 +43,8 @@ BackupJob::BackupJob(node::Node& node, const Controller& controller, http::Clien
       patience_(node.loop().make_timer([this] {
         finish(
             refuse(Kind::kUnavailable, "no backup was made, as {}: see `tercet status`", trouble_));
-      })) {
+      })),
+      no_offer_(node.loop().make_timer([this] { try_again("a host did not offer its state"); })) {
   guest_.spec = guest;
   retry_->set(node.loop().now());
   patience_->set(node.loop().now() + kPatience * export_timeout(guest_));
@@ -77,12 +78,16 @@ void BackupJob::ask_for_export() {
   order_.revision = guest_.spec.revision;
   asked_at_ = node_.loop().now();
   for (auto& [host, witness] : witnesses_) witness.has_answered = false;
-  post_export(*host_, /*digest_only=*/false, std::bind_front(&BackupJob::on_offer, this));
+  has_offer_ = false;
+  post_export(*host_, /*digest_only=*/false,
+              attempt_.guard([this](const Response& answer) { on_offer(answer); }));
   ask_witnesses();
 }
 
 void BackupJob::on_offer(const Response& answer) {
   const AdminPort host = host_.value();
+  has_offer_ = true;
+  no_offer_->cancel();
   if (answer.status == 413) {
     too_large_.insert(host.node);
     const std::string why =
@@ -147,7 +152,18 @@ void BackupJob::note_digest(const std::string& host, std::optional<std::string> 
   witness.is_asked = false;
   witness.has_answered = true;
   if (digest) witness.digests.emplace(witness.revision, std::move(*digest));
-  compare();
+  has_offer_ ? compare() : hurry_giver();
+}
+
+// The witnesses have done the same work, so the host that gives the state gets as long again. One
+// witness alone may be a liar that answers at once.
+void BackupJob::hurry_giver() {
+  const auto is_done = [](const auto& entry) {
+    return entry.second.has_answered && !entry.second.digests.empty();
+  };
+  const RealTime now = node_.loop().now();
+  if (host_ && std::ranges::count_if(witnesses_, is_done) >= 2)
+    no_offer_->set(now + (now - asked_at_) + kNodeTimeout);
 }
 
 void BackupJob::compare() {
@@ -249,6 +265,8 @@ void BackupJob::send(const AdminPort& to, const char* method, const std::string&
 
 void BackupJob::try_again(std::string why) {
   trouble_ = std::move(why);
+  attempt_.renew();
+  no_offer_->cancel();
   host_.reset();
   digest_.reset();
   no_witness_->cancel();

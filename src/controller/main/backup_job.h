@@ -49,6 +49,7 @@ class BackupJob {
     Sha256Stream stream;
   };
   void download(const std::shared_ptr<Fetching>& fetching);
+  void hurry_giver();
   void compare();
   void conclude();
   void fetch_module();
@@ -71,6 +72,7 @@ class BackupJob {
   size_t turn_ = 0;
   std::optional<AdminPort> host_;  // That gives the state in this attempt.
   RealTime asked_at_;
+  bool has_offer_ = false;  // From that host.
   Bytes state_;
   std::optional<std::string> digest_;  // Of `state_`, while that waits for a witness.
   std::set<std::string> too_large_;    // The hosts that say so.
@@ -87,6 +89,8 @@ class BackupJob {
   const std::unique_ptr<Timer> ask_again_;
   const std::unique_ptr<Timer> no_witness_;
   const std::unique_ptr<Timer> patience_;
+  const std::unique_ptr<Timer> no_offer_;
+  Lifetime attempt_;
   Lifetime fetching_module_;
   Lifetime lifetime_;
 };

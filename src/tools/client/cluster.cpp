@@ -245,8 +245,9 @@ Result<Bytes> Cluster::back_up(const std::string& name) const {
   Bytes file;
   file.reserve(parcel->size);
   for (size_t offset = 0; offset < parcel->size; offset += api::Parcel::kPieceSize) {
+    // On a slow link a piece takes long, and only this leader has it. See node::Transfers.
     const Result<Bytes> piece =
-        call(verbs::kDownloadPiece, fmt::format("{}.{}", parcel->id, offset));
+        call(verbs::kDownloadPiece, fmt::format("{}.{}", parcel->id, offset), {}, kLeaderTimeout);
     TERCET_TRY(piece);
     file += *piece;
   }
