@@ -33,11 +33,17 @@ class Stores(BucketTest):
         self.assertEqual((timeouts, self.pay()), ([], 2))
 
     def test_an_object_that_cannot_be_read_costs_only_its_guest_and_stays(self):
+        self.restore_beside_an_object_that_gets(500)
+
+    def test_so_does_one_in_cold_storage(self):
+        self.restore_beside_an_object_that_gets((403, b"<Error><Code>InvalidObjectState</Code></Error>"))
+
+    def restore_beside_an_object_that_gets(self, failure):
         self.cluster.deploy("other", "probe")
         self.await_copy()
         [module] = (name for name in list(self.bucket.objects) if name.startswith("blob-"))
         self.open_till()
-        self.bucket.failure = lambda *asked: asked == ("GET", module) and 500
+        self.bucket.failure = lambda *asked: asked == ("GET", module) and failure
         restored = self.restore_from_s3()
         self.assertIn(module.removesuffix(".0"), restored.stdout + restored.stderr)
         self.assertEqual(self.pay(), 2)
