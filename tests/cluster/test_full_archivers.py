@@ -1,8 +1,9 @@
 """An archiver that is nearly full goes on for the tenants that take little of it."""
 
 import os
+import time
 
-from harness import request, wait_until, wasm
+from harness import request, tercet, wait_until, wasm
 from ledgers import LARGE, LargeLedgerTest
 from sites import SiteTest
 
@@ -52,6 +53,26 @@ class FullDisks(SiteTest, LargeLedgerTest):
         self.assertEqual(self.pay(), 1)
         (self.archive_of("a1") / "ballast").unlink()
         self.cluster.run("stop", "sink", "--yes")  # That waits for the archive.
+
+    def test_so_do_its_restores_that_are_refused(self):
+        cluster, file = self.cluster, self.cluster.folder / "receipts"
+        cluster.deploy("till", "payments", "--tenant=bob", "--archive=all")
+        cluster.deploy("books", "payments", "--tenant=ann")
+        file.write_bytes(os.urandom(4 << 20))
+        cluster.run("cp", file, "books:/data/receipts")
+        cluster.run("stop", "books", "--yes")
+        cluster.admin("c1", "PUT", "/v1/tenants/ann/quota", {"max_guest_memory_mib": 1})
+        cluster.run("token", "ann", "--out", ann := cluster.folder / "ann.json")
+
+        def is_refused_for_room():
+            (self.archive_of("a1") / "ballast").unlink(missing_ok=True)
+            self.leave_free(6)  # Again each time, since the archiver may have dropped an old log.
+            time.sleep(1)  # It measures its disk no more often.
+            restore = tercet("restore", "books", "--from-archive", "--cluster", ann, check=False)
+            self.assertNotEqual(restore.returncode, 0)
+            return "no room for another state" in restore.stderr
+        wait_until("the state is not written", is_refused_for_room)
+        self.assertEqual(self.pay(), 1)
 
     def test_so_does_its_ledger(self):
         self.cluster.deploy("till", "payments", "--tenant=bob", "--archive=all")

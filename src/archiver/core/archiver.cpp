@@ -48,7 +48,7 @@ Archiver::Archiver(cluster::Context context, const cluster::ArchiverRecord& self
                 }),
       feeds_({context_.loop, *store_, modules_, options_.snapshots, cold_, verifier_},
              context_.network, room_, context_.log),
-      replays_(context_.loop, *store_, cold_, options_.replay, options_.replays_at_once) {}
+      replays_(context_.loop, *store_, cold_, room_, options_.replay, options_.replays_at_once) {}
 
 Result<std::unique_ptr<Archiver>> Archiver::open(cluster::Context context,
                                                  cluster::ArchiverRecord self, Disk& disk,

@@ -14,8 +14,11 @@ constexpr size_t kBlobPiecesInFlight = 8;
 Result<> write_blob(Disk& disk, const Secret& key, const std::string& file, ByteView content) {
   auto writer = SealedFileWriter::create(disk, key, file);
   TERCET_TRY(writer);
-  while (!content.empty()) TERCET_TRY(writer->add(take_prefix(content, kBlobPiece)));
-  return writer->finish();
+  Result<> written;
+  while (written && !content.empty()) written = writer->add(take_prefix(content, kBlobPiece));
+  if (written) written = writer->finish();
+  if (!written) writer->abandon();
+  return written;
 }
 
 Result<Bytes> read_blob(Disk& disk, const Secret& key, const StoredBlob& blob) {

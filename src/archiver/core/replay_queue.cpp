@@ -88,7 +88,10 @@ std::shared_ptr<const void> pin_for_replay(ArchiveStore& store, const ReplayRang
 }
 
 void ReplayQueue::add(const AskReplay& asked, WallTime now, std::weak_ptr<char> asker, Done done) {
-  waiting_.push_back({asked, now - loop_.wall_time(), std::move(asker), std::move(done)});
+  const Succession* succession = store_.catalog().find(asked.succession);
+  const bool is_known = succession && !succession->runs.empty();
+  waiting_.push_back({asked, now - loop_.wall_time(), std::move(asker), std::move(done),
+                      is_known ? succession->runs.back().spec.tenant : ""});
   start_next();
 }
 
@@ -109,12 +112,17 @@ Result<ReplayRange> ReplayQueue::find_range(const AskReplay& asked) const {
 }
 
 void ReplayQueue::start_next() {
-  for (; running_ < at_once_ && !waiting_.empty(); waiting_.pop_front()) {
-    const Waiting& next = waiting_.front();
-    if (next.asker.expired()) continue;
-    ++running_;
-    const Done done = [this, tell = next.done](const AskReplay::Answer& answer) {
-      --running_;
+  std::erase_if(waiting_, [](const Waiting& each) { return each.asker.expired(); });
+  while (true) {
+    std::vector<std::string> tenants;
+    std::ranges::transform(waiting_, std::back_inserter(tenants), &Waiting::tenant);
+    const std::optional<size_t> place = turns_.begin(tenants);
+    if (!place) return;
+    const Waiting next = std::move(waiting_[*place]);
+    waiting_.erase(waiting_.begin() + *place);
+    const Done done = [this, tell = next.done,
+                       tenant = next.tenant](const AskReplay::Answer& answer) {
+      turns_.end(tenant);
       tell(answer);
       start_next();
     };
@@ -155,17 +163,11 @@ void ReplayQueue::start(const AskReplay& asked, Duration calendar_lag, const Don
                   {cold_base->root, cold_base->file->size()}};
   }
 
-  struct Exported {
-    GuestSpec spec;
-    StoredBlob blob;
-    cold::SharedVersion cold;
-  };
   offload(
       loop_, Lane::kBulk,
       [&disk = store_.disk(), key = store_.key(), order, cold_files, cold_base, replay = replay_,
        files = files_to_replay(store_.catalog(), *range), newest = range->run->spec,
-       last = store_.catalog().find(asked.succession)->runs.back().spec,
-       file = store_.draw_name("blob")]() -> Result<Exported> {
+       last = store_.catalog().find(asked.succession)->runs.back().spec]() -> Result<Exported> {
         const absl::Cleanup remove_scratch = [&] {
           if (cold_files) std::ignore = disk.remove(cold_files->scratch);
         };
@@ -178,22 +180,37 @@ void ReplayQueue::start(const AskReplay& asked, Duration calendar_lag, const Don
                                                           replayed->cold_root, cold_base)
                                      : cold::SharedVersion();
         TERCET_TRY(cold);
-        const ByteView state = replayed->state.view();
-        TERCET_TRY(write_blob(disk, key, file, state));
         GuestSpec spec = successor_of(newest, last, *replayed);
-        spec.origin = to_hex(sha256(state));
-        return Exported{spec, {spec.origin, file, state.size()}, *cold};
+        spec.origin = to_hex(sha256(replayed->state.view()));
+        return Exported{spec, replayed->state, *cold};
       },
       lifetime_.guard([this, done, succession = asked.succession,
                        pin = pin_for_replay(store_, *range)](Result<Exported> exported) {
         if (!exported) return done({exported.error().message});
         TERCET_PROBE("archiver: replayed a guest");
-        StoredBlob& blob = exported->blob;
-        blob.stored = loop_.wall_time();
+        store(succession, std::move(*exported), pin, done);
+      }));
+}
+
+void ReplayQueue::store(GuestId succession, Exported exported, std::shared_ptr<const void> pin,
+                        const Done& done) {
+  const uint64_t size = exported.state.size();
+  if (!room_.take_if_free(exported.spec.tenant, size))
+    return done({"its disk has no room for another state of this tenant's"});
+  const std::string file = store_.draw_name("blob");
+  offload(
+      loop_, Lane::kBulk,
+      [&disk = store_.disk(), key = store_.key(), file, state = std::move(exported.state)] {
+        return write_blob(disk, key, file, state.view());
+      },
+      lifetime_.guard([this, done, succession, file, size, spec = std::move(exported.spec),
+                       cold = exported.cold, pin = std::move(pin)](const Result<>& written) {
+        if (!written) return done({written.error().message});
+        StoredBlob blob{spec.origin, file, size, loop_.wall_time()};
         blob.succession = succession;
-        if (exported->cold) blob.cold = cold_.keep(succession, exported->cold);
+        if (cold) blob.cold = cold_.keep(succession, cold);
         store_.record(blob);
-        store_.when_durable([done, spec = exported->spec] { done({.spec = spec}); });
+        store_.when_durable([done, spec] { done({.spec = spec}); });
       }));
 }
 

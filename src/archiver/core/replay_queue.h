@@ -1,4 +1,5 @@
-// Answers AskReplay, a few at a time.
+// Answers AskReplay, a few at a time. Each exported state stays on the disk for an hour, even if
+// its restore is then refused, so it is charged to its tenant before it is written.
 
 #pragma once
 
@@ -6,6 +7,8 @@
 
 #include "archiver/core/cold_archive.h"
 #include "archiver/core/replay.h"
+#include "archiver/core/replay_turns.h"
+#include "archiver/core/tenant_room.h"
 
 namespace tercet::archive {
 
@@ -19,8 +22,14 @@ class ReplayQueue {
   using Replay = std::function<decltype(replay_in_this_process)>;
   using Done = std::function<void(const AskReplay::Answer&)>;
 
-  ReplayQueue(Loop& loop, ArchiveStore& store, ColdArchive& cold, Replay replay, size_t at_once)
-      : loop_(loop), store_(store), cold_(cold), replay_(std::move(replay)), at_once_(at_once) {}
+  ReplayQueue(Loop& loop, ArchiveStore& store, ColdArchive& cold, TenantRoom& room, Replay replay,
+              size_t at_once)
+      : loop_(loop),
+        store_(store),
+        cold_(cold),
+        room_(room),
+        replay_(std::move(replay)),
+        turns_(at_once) {}
 
   // It is dropped if `asker` ends before its turn. The age of open calls goes by `now`.
   void add(const AskReplay& asked, WallTime now, std::weak_ptr<char> asker, Done done);
@@ -31,19 +40,28 @@ class ReplayQueue {
     Duration calendar_lag{};  // Of this machine.
     std::weak_ptr<char> asker;
     Done done;
+    std::string tenant;
+  };
+
+  struct Exported {
+    GuestSpec spec;
+    SharedBytes state;
+    cold::SharedVersion cold;
   };
 
   Result<ReplayRange> find_range(const AskReplay& asked) const;
   void start_next();
   void start(const AskReplay& asked, Duration calendar_lag, const Done& done);
+  void store(GuestId succession, Exported exported, std::shared_ptr<const void> pin,
+             const Done& done);
 
   Loop& loop_;
   ArchiveStore& store_;
   ColdArchive& cold_;
+  TenantRoom& room_;
   const Replay replay_;
-  const size_t at_once_;
+  ReplayTurns turns_;
   std::deque<Waiting> waiting_;  // One for each link from a controller.
-  size_t running_ = 0;
   Lifetime lifetime_;
 };
 

@@ -13,15 +13,18 @@ constexpr Duration kShutOutFor = 5s;
 
 bool TenantRoom::take(const std::string& tenant, uint64_t bytes) {
   if (is_shut_out(tenant)) return false;
+  if (take_if_free(tenant, bytes)) return true;
+  warn_(fmt::format("the disk has no room for more of {}'s guests, which go unarchived here",
+                    tenant.empty() ? "the operator" : tenant));
+  shut_out_until_[tenant] = loop_.now() + kShutOutFor;
+  return false;
+}
+
+bool TenantRoom::take_if_free(const std::string& tenant, uint64_t bytes) {
   if (loop_.now() >= next_measure_) measure();
   uint64_t& used = used_[tenant];
   const uint64_t left_free = std::min(used, kJournalHeadroom) + used / kUsedPerFreeByte;
-  if (bytes + left_free > free_) {
-    warn_(fmt::format("the disk has no room for more of {}'s guests, which go unarchived here",
-                      tenant.empty() ? "the operator" : tenant));
-    shut_out_until_[tenant] = loop_.now() + kShutOutFor;
-    return false;
-  }
+  if (bytes + left_free > free_) return false;
   used += bytes;
   free_ -= bytes;
   return true;
@@ -47,6 +50,12 @@ void TenantRoom::measure() {
       // A closing writes these again. After a restart that holds for the filed ones too.
       free_ -= std::min(free_, run.open.size);
     }
+  }
+  // A module has no succession.
+  for (const auto& [hash, blob] : store_.catalog().blobs()) {
+    const auto owner = store_.catalog().successions().find(blob.succession);
+    if (owner != store_.catalog().successions().end() && !owner->second.runs.empty())
+      used_[owner->second.runs.back().spec.tenant] += blob.size;
   }
 }
 

@@ -1,8 +1,8 @@
-// Keeps one tenant's running guests from filling an archiver, which would stop it for all.
+// Keeps one tenant's guests from filling an archiver, which would stop it for all.
 //
-// A tenant's logs, snapshots and cold pages may take 16 times what they leave free. So of 170 GiB
-// one tenant gets 160, and the next 9.4 of the other 10. Beyond that its feeds are closed, and for
-// that tenant it is as if this archiver were down.
+// A tenant's logs, snapshots, cold pages and exported states may take 16 times what they leave
+// free. So of 170 GiB one tenant gets 160, and the next 9.4 of the other 10. Beyond that its feeds
+// are closed, and for that tenant it is as if this archiver were down.
 
 #pragma once
 
@@ -22,6 +22,8 @@ class TenantRoom {
 
   // Call it before so much is written. A refusal shuts the tenant out for some seconds.
   [[nodiscard]] bool take(const std::string& tenant, uint64_t bytes);
+  // The same, but a refusal has no further effect.
+  [[nodiscard]] bool take_if_free(const std::string& tenant, uint64_t bytes);
   bool is_shut_out(const std::string& tenant) const;
 
  private:

@@ -1,0 +1,1 @@
+tercet_unit_test(archiver tercet::archiver::core)
