@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kMaxStatusCallers = 256;
 constexpr Duration kGatewayTimeout = 2s;
+constexpr uint32_t kRelayedMibPerSecond = 16;
 
 std::string describe(const FilePurpose& purpose) {
   constexpr size_t kLongestPathShown = 128;
@@ -19,6 +20,18 @@ std::string describe(const FilePurpose& purpose) {
 }
 
 }  // namespace
+
+void QueryVerbs::show_own(const node::Exchange& exchange, const auto& show) {
+  const std::string& tenant = exchange.tenant.value();
+  const RealTime now = node_.loop().now();
+  if (!shares_.has_left(tenant, now))
+    return exchange.refuse_for_now("you have asked for your status too often of late: try again");
+  shares_.charge_for(tenant, now, [&] {
+    const Outcome<Status> own = controller_.status_of(tenant);
+    if (!own) return api_.refuse(exchange, own.error());
+    exchange.reply(show(tenant_view(*own, tenant, api_.pacer().unanswered())));
+  });
+}
 
 QueryVerbs::QueryVerbs(ManagementApi& api, const Timing& usual) : api_(api), usual_(usual) {
   api.serve(verbs::kLeader, [](auto& call) { call.reply_done(); });
@@ -36,15 +49,14 @@ QueryVerbs::QueryVerbs(ManagementApi& api, const Timing& usual) : api_(api), usu
     if (may_read_history(call)) history_.send_page(call);
   });
   api.serve(verbs::kGuest, [this](auto& call) { call.done(api_.find_guest(call)); });
-  api.serve(verbs::kLogs, [this](auto& call) { relay(call, "logs"); });
+  api.serve(verbs::kLogs, [this](auto& call) { relay_long(call, "logs"); });
   api.serve(verbs::kUsage, [this](auto& call) { relay(call, "usage"); });
   api.serve(verbs::kGuestMetrics, [this](auto& call) { relay(call, "metrics"); });
   api.serve(verbs::kGuestTargets, [this](auto& call) {
     if (!call.tenant) return call.refuse(400, "this is for tenants: the operator has /v1/targets");
-    call.done(controller_.status_of(*call.tenant).map([&](const Status& own) {
-      return scrape_targets(tenant_view(own, *call.tenant, api_.pacer().unanswered()),
-                            controller_.leader()->admin);
-    }));
+    show_own(call, [this](const api::TenantView& own) {
+      return scrape_targets(own, controller_.leader()->admin);
+    });
   });
   api.serve(verbs::kFileTicket, [this](auto& call) {
     const node::Exchange& exchange = call;
@@ -53,7 +65,7 @@ QueryVerbs::QueryVerbs(ManagementApi& api, const Timing& usual) : api_(api), usu
     record(exchange, "files", describe(*purpose),
            [this, exchange] { relay(exchange, "file-ticket"); });
   });
-  api.serve(verbs::kHeldCalls, [this](auto& call) { relay(call, "calls"); });
+  api.serve(verbs::kHeldCalls, [this](auto& call) { relay_long(call, "calls"); });
   api.serve(verbs::kDecideCall, [this](auto& call) { decide_call(call, call.request); });
   api.serve(verbs::kDecisions, [this](auto& call) { relay(call, "decisions"); });
   api.serve(verbs::kDeadlines, [this](auto& call) { relay(call, "deadlines"); });
@@ -68,11 +80,7 @@ bool QueryVerbs::may_read_history(const node::Exchange& exchange) const {
 }
 
 void QueryVerbs::status(const node::Exchange& exchange) {
-  if (exchange.tenant) {
-    const Outcome<Status> own = controller_.status_of(*exchange.tenant);
-    if (!own) return api_.refuse(exchange, own.error());
-    return exchange.reply(tenant_view(*own, *exchange.tenant, api_.pacer().unanswered()));
-  }
+  if (exchange.tenant) return show_own(exchange, std::identity());
   if (exchange.query == verbs::kOnlyGateways) {
     const Outcome<Status> nodes = controller_.status_of_gateways();
     if (!nodes) return api_.refuse(exchange, nodes.error());
@@ -158,6 +166,18 @@ void QueryVerbs::record(const node::Exchange& exchange, const char* verb, const 
   controller_.note({verb, exchange.name, guest->spec.tenant, detail}, go_on, exchange.by);
 }
 
+QueryVerbs::Asker& QueryVerbs::asker_of(const node::Exchange& exchange) {
+  return askers_.try_emplace(exchange.tenant, node_, exchange.tenant ? 2 : 4).first->second;
+}
+
+void QueryVerbs::relay_long(const node::Exchange& exchange, const char* topic) {
+  const RealTime now = node_.loop().now();
+  if (exchange.tenant &&
+      asker_of(exchange).answers.turn_of(0, kRelayedMibPerSecond, now) > now + 1s)
+    return exchange.refuse_for_now("you have read too much of late: try again");
+  relay(exchange, topic);
+}
+
 void QueryVerbs::relay(const node::Exchange& exchange, const char* topic, ByteView posted,
                        const Task& instead) {
   const Outcome<GuestStatus> guest = api_.find_sound_guest(exchange);
@@ -167,17 +187,20 @@ void QueryVerbs::relay(const node::Exchange& exchange, const char* topic, ByteVi
   const Bytes headers = node_.headers_for(gateway.node);
   const std::string url =
       fmt::format("{}/v1/hosted/{}/{}{}", gateway.url, guest->spec.id, topic, exchange.query);
-  gateways_.send({posted.empty() ? "GET" : "POST", url, headers, posted}, kGatewayTimeout,
-                 [exchange, instead](const Result<Response>& got) {
-                   if (got && got->status == 200 && instead) return instead();
-                   if (got && got->status == 200)
-                     return exchange.reply_bytes(
-                         http::find_header(got->headers, "Content-Type").value_or(""), got->body);
-                   if (got && (got->status == 400 || got->status == 409))
-                     return exchange.responder.send(
-                         {got->status, "Content-Type: application/problem+json\r\n", got->body});
-                   exchange.refuse_for_now("the guest's gateway does not answer for it: try again");
-                 });
+  Asker& asker = asker_of(exchange);
+  asker.gateways.send(
+      {posted.empty() ? "GET" : "POST", url, headers, posted}, kGatewayTimeout,
+      [this, &asker, exchange, instead](const Result<Response>& got) {
+        if (got) asker.answers.take(got->body.size(), kRelayedMibPerSecond, node_.loop().now());
+        if (got && got->status == 200 && instead) return instead();
+        if (got && got->status == 200)
+          return exchange.reply_bytes(http::find_header(got->headers, "Content-Type").value_or(""),
+                                      got->body);
+        if (got && (got->status == 400 || got->status == 409))
+          return exchange.responder.send(
+              {got->status, "Content-Type: application/problem+json\r\n", got->body});
+        exchange.refuse_for_now("the guest's gateway does not answer for it: try again");
+      });
 }
 
 }  // namespace tercet::controller
