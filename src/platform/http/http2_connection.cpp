@@ -163,11 +163,11 @@ void Http2Connection::on_end() {
   settle_soon();
 }
 
-bool Http2Connection::on_frame_begun(size_t size) {
+bool Http2Connection::on_frame_begun(size_t size, bool is_window_update) {
   if (Exchange* ahead = just_ended_ != 0 ? find_incoming(std::exchange(just_ended_, 0)) : nullptr)
     ahead->incoming->is_merged = true;
   unaccounted_ -= static_cast<int64_t>(size);
-  return allowance_.take_frame();
+  return is_window_update ? allowance_.take_window_update() : allowance_.take_frame();
 }
 
 void Http2Connection::on_request_begun(StreamId stream) {
@@ -372,7 +372,7 @@ ByteView* Http2Connection::unsent_body(StreamId stream) {
 }
 
 void Http2Connection::on_data_sent(StreamId stream, size_t bytes) {
-  allowance_.note_body(bytes);
+  allowance_.note_download(bytes);
   if (Exchange* exchange = find(stream)) exchange->since = now_;
 }
 
@@ -504,7 +504,11 @@ ByteView Http2Connection::find_slowness(RealTime now) {
       if (waited > std::min(kLinger, limits_.request)) session_.reset(stream, Http2Error::kNone);
       settle_soon();
     } else if (exchange.stage == Stage::kAnswered && waited > limits_.reply) {
-      return "A reply has been given no window for too long";
+      if (exchanges_.size() == 1) return "A reply has been given no window for too long";
+      // The client's other requests are still owed their answers.
+      session_.reset(stream, Http2Error::kCancel);
+      exchange.since = now;
+      settle_soon();
     }
     if (exchange.stage != Stage::kReading || exchange.is_whole ||
         waited - exchange.incoming->paced.waited() <= limits_.request)

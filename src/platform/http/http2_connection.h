@@ -90,7 +90,7 @@ class Http2Connection final : public Connection,
   void on_end() override;
   void on_error(ByteView) override { close(); }
 
-  bool on_frame_begun(size_t size) override;
+  bool on_frame_begun(size_t size, bool is_window_update) override;
   void on_request_begun(StreamId stream) override;
   bool on_field(StreamId stream, const Header& field) override;
   void on_fields_ended(StreamId stream) override;

@@ -65,7 +65,8 @@ struct Http2Session::Callbacks {
   static int go_on_if(bool wanted) { return wanted ? 0 : NGHTTP2_ERR_CALLBACK_FAILURE; }
 
   static int begin_frame(nghttp2_session*, const nghttp2_frame_hd* head, void* user) {
-    return go_on_if(self(user).events_.on_frame_begun(kFrameHeadSize + head->length));
+    return go_on_if(self(user).events_.on_frame_begun(kFrameHeadSize + head->length,
+                                                      head->type == NGHTTP2_WINDOW_UPDATE));
   }
 
   static int begin_headers(nghttp2_session*, const nghttp2_frame* frame, void* user) {

@@ -41,7 +41,7 @@ class Http2Session {
   class Events {
    public:
     // These two return false to make receive() fail at once.
-    virtual bool on_frame_begun(size_t /*size*/) { return true; }
+    virtual bool on_frame_begun(size_t /*size*/, bool /*is_window_update*/) { return true; }
     virtual bool on_field(StreamId stream, const Header& field) = 0;
 
     virtual void on_request_begun(StreamId) {}

@@ -193,6 +193,35 @@ TEST_F(Http2Test, HonestHardUseNeverOverdrawsTheAllowance) {
   EXPECT_TRUE(eventually([&] { return server->counters().buffered_bytes == 0; }));
 }
 
+TEST_F(Http2Test, AClientMayGiveBackTheWindowOfALargeReplyLongAfterItCame) {
+  serve();
+  const auto give = [](uint32_t stream, uint32_t bytes) {
+    return Frame{Frame::kWindowUpdate, 0, stream, Frame::number(bytes)}.print();
+  };
+  constexpr uint32_t kWindow = 8 << 20, kRead = 1 << 10;
+  RawPeer& peer = raw(give(0, kWindow) + get(1, "/later") + get(3, "/big"),
+                      Frame::number(4, 2) + Frame::number(kWindow));
+  ASSERT_TRUE(eventually([&] { return peer.heard.size() > 1 << 20; }));
+  Bytes updates;
+  for (uint32_t read = 0; read < 1 << 20; read += kRead) updates += give(0, kRead) + give(3, kRead);
+  peer.stream->write(updates + get(5, "/now"));
+  await_frame(peer, Frame::kData, 5);
+  unanswered.at(0).send({200});
+  await_frame(peer, Frame::kHeaders, 1);
+
+  // What the reply has earned is bounded too.
+  for (int round = 0; round < 10; ++round) peer.stream->write(updates);
+  EXPECT_EQ(await_frame(peer, Frame::kGoAway).error(), Http2Error::kEnhanceYourCalm);
+}
+
+TEST_F(Http2Test, AReplyThatIsNotReadCostsNoOtherRequestItsAnswer) {
+  serve({.reply = 1s});
+  const RawPeer& peer = raw(get(1, "/later") + get(3, "/big"), no_window());
+  EXPECT_EQ(await_frame(peer, Frame::kReset, 3).error(), Http2Error::kCancel);
+  unanswered.at(0).send({200});
+  await_frame(peer, Frame::kHeaders, 1);
+}
+
 TEST_F(Http2Test, WhatIsTooLongIsRefusedAndTheConnectionGoesOn) {
   serve();
   const Bytes filler(kMaxHeaders, 'x');
