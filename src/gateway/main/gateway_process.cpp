@@ -350,7 +350,8 @@ class GatewayRole final : public node::NodeRole {
     const auto is_over = [this] {
       const RealTime now = node_.loop().now();
       const bool is_last = !agent_->knows_other_gateways();
-      if (!is_last && !relay_->is_idle()) last_replies_from_ = now;
+      if ((!is_last && !relay_->is_idle()) || clients_->counters().last_requests > 0)
+        last_replies_from_ = now;
       const bool has_replied = has_relay_drained_ && have_clients_drained_ && relay_->is_idle();
       if (!has_replied && now - last_replies_from_ < kLastReplies) return false;
       const auto has_successor = [this](GuestId guest) {

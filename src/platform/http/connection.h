@@ -16,6 +16,9 @@ class Connection {
   static constexpr size_t kMaxUnsent = 256 << 10;
   // How long a client that has been told everything has to close its end.
   static constexpr Duration kLinger = 2s;
+  // Once a connection winds down, how long a last request has to begin, and to end.
+  static constexpr Duration kLastRequestBegins = 1s;
+  static constexpr Duration kLastRequestEnds = 5s;
 
   virtual ~Connection() = default;
 
@@ -27,13 +30,16 @@ class Connection {
   virtual bool has_ended(uint64_t number) const = 0;
   virtual void prefetch_for_answer() const {}
 
-  // Takes no new request, and closes once those that it has are answered.
+  // Takes no new request, and closes once those that it has are answered. A request that has begun
+  // is answered too, or its client is told that it was not taken.
   virtual void wind_down() = 0;
   virtual void close() = 0;
   // To be called now and then. True if the client has let a deadline pass.
   virtual bool is_overdue(RealTime now) = 0;
 
   virtual bool awaits_answers() const = 0;
+  // It winds down, but a request is still arriving.
+  virtual bool awaits_last_request() const { return false; }
   // It takes no more requests, and the kernel has every reply.
   virtual bool is_finished() const = 0;
   // When it last began a request, or was left with none.

@@ -83,7 +83,8 @@ size_t descriptors_for_clients();
 struct ServerCounters {
   uint64_t connections = 0;  // Now.
   uint64_t buffered_bytes = 0;
-  uint64_t accepted = 0;  // Since the start.
+  uint64_t last_requests = 0;  // Those that are still arriving while the server drains.
+  uint64_t accepted = 0;       // Since the start.
   uint64_t requests = 0;
   uint64_t malformed = 0;
   uint64_t evicted = 0;
@@ -160,7 +161,7 @@ class Server {
   virtual ServerCounters counters() const = 0;
   // See net::Acceptor.
   virtual void set_accepting(bool accepting) = 0;
-  // Stops listening and reading, and calls `drained` once every request taken has been answered.
+  // Stops listening, and calls `drained` once every request that has begun has been answered.
   virtual void drain(Task drained) = 0;
 };
 

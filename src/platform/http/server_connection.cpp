@@ -109,7 +109,7 @@ void ServerConnection::join(net::Party party) {
 }
 
 void ServerConnection::on_bytes(ByteView bytes) {
-  if (phase_ != Phase::kOpen) return;
+  if (!takes_requests()) return;
   const auto self = shared_from_this();
   if (preface_heard_ && switches_to_http2(bytes)) return;
   arrive_at(loop_.received_at());
@@ -155,7 +155,7 @@ void ServerConnection::on_error(ByteView) {
 
 void ServerConnection::take_requests(ByteView& input) {
   parsing_ = true;
-  for (bool more = !input.empty() || parser_.is_inside_body(); more && phase_ == Phase::kOpen;) {
+  for (bool more = !input.empty() || parser_.is_inside_body(); more && takes_requests();) {
     if (parser_.is_inside_body() && !may_read_on(input.size())) break;
     const bool between_requests = !parser_.is_inside_message();
     if (between_requests && !has_room()) break;
@@ -174,7 +174,7 @@ void ServerConnection::take_requests(ByteView& input) {
     }
     more = !input.empty() || step == Parser::Step::kHead;
   }
-  if (phase_ != Phase::kOpen) input = {};
+  if (!takes_requests()) input = {};
   parsing_ = false;
 }
 
@@ -214,8 +214,9 @@ void ServerConnection::take_request() {
   arrival_.opens_connection = requests_taken() == 0;
   owes_continue_ = false;
   paced_ = {};
-  exchanges_.push_back({request.method == "HEAD", parser_.keeps_alive(), parser_.is_version_1_0()});
-  if (!parser_.keeps_alive()) phase_ = Phase::kClosing;
+  const bool keep_alive = parser_.keeps_alive() && phase_ == Phase::kOpen;
+  exchanges_.push_back({request.method == "HEAD", keep_alive, parser_.is_version_1_0()});
+  if (!keep_alive) phase_ = Phase::kClosing;
 
   owner_.handle(request, {*this, weak_from_this(), requests_taken() - 1});
   parser_.drop_message();
@@ -316,13 +317,13 @@ void ServerConnection::settle_soon() {
 
 void ServerConnection::settle() {
   if (phase_ == Phase::kClosed) return;
-  if (phase_ == Phase::kOpen && !awaits_answers() && std::exchange(owes_continue_, false)) {
+  if (takes_requests() && !awaits_answers() && std::exchange(owes_continue_, false)) {
     gathered_.append("HTTP/1.1 100 Continue\r\n\r\n");
   }
   if (!gathered_.empty()) write_gathered();
 
   const bool wants_bytes = unparsed_.empty() && !turn_;
-  if (phase_ == Phase::kOpen && client_ended_ && wants_bytes) phase_ = Phase::kClosing;
+  if (takes_requests() && client_ended_ && wants_bytes) phase_ = Phase::kClosing;
   if (phase_ == Phase::kClosing && !awaits_answers() && stream_->backlog() == 0) {
     phase_ = Phase::kLingering;
     waiting_since_ = loop_.now();
@@ -343,11 +344,33 @@ void ServerConnection::count_buffered() {
   owner_.note_buffered(std::exchange(buffered_, buffered), buffered);
 }
 
+bool ServerConnection::has_request_begun() const {
+  return parser_.is_inside_message() || !unparsed_.empty() || stream_->has_unread();
+}
+
 void ServerConnection::wind_down() {
   if (phase_ != Phase::kOpen) return;
+  // "Connection: close" tells a client that nothing which it has sent since was taken. Without it,
+  // a close leaves the outcome unknown. A client that has only just connected is about to send.
+  const bool can_say_so = awaits_answers() && !exchanges_.back().reply;
+  if (!can_say_so && (has_request_begun() || requests_taken() == 0)) {
+    phase_ = Phase::kLastRequest;
+    winding_down_since_ = loop_.now();
+    return;
+  }
   phase_ = Phase::kClosing;
   turn_.reset();
-  if (awaits_answers()) exchanges_.back().keep_alive = false;
+  if (can_say_so) exchanges_.back().keep_alive = false;
+  settle_soon();
+}
+
+void ServerConnection::limit_last_request(RealTime now) {
+  const bool has_begun = has_request_begun();
+  if (now - winding_down_since_ <= (has_begun ? kLastRequestEnds : kLastRequestBegins)) return;
+  turn_.reset();
+  phase_ = Phase::kClosing;
+  if (has_begun)
+    refuse({503, "This server is stopping, and has not taken the request"}, "Retry-After: 1\r\n");
   settle_soon();
 }
 
@@ -370,6 +393,10 @@ bool ServerConnection::is_overdue(RealTime now) {
   const size_t backlog = stream_->backlog();
   if (stall_.look(now, written_, backlog) > limits_.reply) return true;
 
+  if (phase_ == Phase::kLastRequest) {
+    limit_last_request(now);
+    return false;
+  }
   const Duration waited = now - waiting_since_;
   if (phase_ == Phase::kLingering) return waited > kLinger;
   if (phase_ == Phase::kOpen && parser_.is_inside_message()) {

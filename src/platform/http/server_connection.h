@@ -33,6 +33,7 @@ class ServerConnection final : public Connection,
   bool is_overdue(RealTime now) override;
 
   bool awaits_answers() const override { return !exchanges_.empty(); }
+  bool awaits_last_request() const override { return phase_ == Phase::kLastRequest; }
   bool is_finished() const override { return phase_ >= Phase::kLingering; }
   RealTime waiting_since() const override { return waiting_since_; }
   size_t buffered() const override { return buffered_; }
@@ -41,8 +42,9 @@ class ServerConnection final : public Connection,
  private:
   enum class Phase {
     kOpen,
-    kClosing,    // No more requests are taken, and answers are still due.
-    kLingering,  // All is said. Closing with bytes unread could destroy the last reply in flight.
+    kLastRequest,  // It winds down, and no answer is due that could tell the client so.
+    kClosing,      // No more requests are taken, and answers are still due.
+    kLingering,    // All is said. Closing with bytes unread could destroy the last reply in flight.
     kClosed,
   };
   struct Exchange {
@@ -72,7 +74,10 @@ class ServerConnection final : public Connection,
   // The views must last.
   void refuse(const Parser::Fault& fault, ByteView headers = {});
   uint64_t requests_taken() const { return first_number_ + exchanges_.size(); }
+  bool takes_requests() const { return phase_ <= Phase::kLastRequest; }
   bool has_room() const;
+  bool has_request_begun() const;
+  void limit_last_request(RealTime now);
   void finish_exchange();
   void write_gathered(ByteView body = {});
   void settle_soon();
@@ -103,6 +108,7 @@ class ServerConnection final : public Connection,
 
   RealTime waiting_since_;  // For the client: to begin a request, to end it, or to go.
   RealTime buffering_since_;
+  RealTime winding_down_since_;
   StallWatch stall_;
 
   std::optional<uint8_t> preface_heard_ = 0;  // How much of it, while this may yet be HTTP/2.

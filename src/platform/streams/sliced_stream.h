@@ -24,6 +24,7 @@ class SlicedStream final : public Stream, private Stream::Reader {
   void write_shared(const SharedBytes& bytes) override;
   size_t backlog() const override { return waiting_bytes_ + below_->backlog(); }
   size_t held() const override { return below_->held(); }
+  bool has_unread() const override { return below_->has_unread(); }
   void set_reading(bool reading) override { below_->set_reading(reading); }
   void join(Party party) override { below_->join(party); }
   void prefetch_for_writing() const override {

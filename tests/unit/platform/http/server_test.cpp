@@ -379,5 +379,43 @@ TEST_F(ServerTest, DrainingWaitsForTheRequestsTaken) {
   EXPECT_THAT(peer.heard, EndsWith("Connection: close\r\n\r\nlast"));
 }
 
+TEST_F(ServerTest, DrainingLetsARequestEndThatHasBegunOrIsAboutTo) {
+  serve();
+  const Bytes whole = post(10);
+  const size_t cuts[] = {0, 5, whole.size() - 5};
+  for (const size_t cut : cuts) client(whole.substr(0, cut));
+  RawPeer& unread = client(kGet);
+  ASSERT_TRUE(await_text(unread, "<GET"));
+  ASSERT_TRUE(eventually([&] { return server->counters().accepted == 4; }));
+  unread.stream->write(whole);
+
+  bool drained = false;
+  server->drain([&] { drained = true; });
+  for (size_t at = 0; at < std::size(cuts); ++at)
+    clients[at].stream->write(whole.substr(cuts[at]) + kGet);
+  ASSERT_TRUE(await_unanswered(4));
+  for (const Responder& each : unanswered) each.send({.status = 200, .body = "last"});
+  for (const RawPeer& peer : clients) {
+    EXPECT_TRUE(await_close(peer));
+    EXPECT_THAT(peer.heard, EndsWith("Connection: close\r\n\r\nlast"));
+  }
+  EXPECT_TRUE(eventually([&] { return drained; }));
+}
+
+TEST_F(ServerTest, DrainingRefusesARequestThatDoesNotEndAndClosesASilentClient) {
+  serve();
+  const RawPeer& silent = client();
+  const RawPeer& slow = client("POST /now HTTP/1.1\r\nContent-Length: 10\r\n\r\n12345");
+  ASSERT_TRUE(eventually(
+      [&] { return server->counters().accepted == 2 && server->counters().buffered_bytes > 0; }));
+  bool drained = false;
+  server->drain([&] { drained = true; });
+  ASSERT_TRUE(eventually([&] { return drained && slow.closed && silent.closed; }));
+  EXPECT_THAT(slow.heard, StartsWith("HTTP/1.1 503"));
+  EXPECT_THAT(slow.heard, HasSubstr("Retry-After: 1"));
+  EXPECT_EQ(silent.heard, "");
+  EXPECT_EQ(server->counters().requests + server->counters().last_requests, 0u);
+}
+
 }  // namespace
 }  // namespace tercet::http
