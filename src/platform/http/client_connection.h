@@ -31,6 +31,8 @@ class ClientConnection : private net::Stream::Reader {
  protected:
   // What had to wait, for the connection to open or for room, has now been written.
   void on_drained() override {}
+  // If not, any byte but a blank line fails the connection (RFC 9112, section 6.3).
+  virtual bool awaits_response() const { return true; }
   // None is called for an interim (1xx) response.
   virtual void on_head() {}
   // More of the body has come, but not all.
@@ -44,6 +46,8 @@ class ClientConnection : private net::Stream::Reader {
   void limit_each_read(size_t bytes) {
     if (stream_) stream_->limit_each_read(bytes);
   }
+  // From on_response(): more than blank lines came behind that response.
+  bool has_surplus() const { return has_surplus_; }
   Parser& parser() { return *parser_; }
   const Lifetime& lifetime() const { return lifetime_; }
 
@@ -55,6 +59,7 @@ class ClientConnection : private net::Stream::Reader {
   std::unique_ptr<net::Stream> stream_;
   const std::shared_ptr<Parser> parser_;  // It owns the response, so each delivery shares it.
   bool failed_to_open_ = false;
+  bool has_surplus_ = false;
   Lifetime lifetime_;
 };
 

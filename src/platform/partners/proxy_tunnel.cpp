@@ -8,125 +8,158 @@
 #include "common/base/check.h"
 #include "common/runtime/lifetime.h"
 #include "platform/http/parser.h"
+#include "platform/streams/address_race.h"
 
 namespace tercet::net {
 namespace {
 
-// Every proxy has IPv4, and many have nothing else.
-std::string numbers_of_one(const std::vector<Endpoint>& endpoints) {
-  const auto four = std::ranges::find_if(
-      endpoints, [](const Endpoint& each) { return each.storage.ss_family == AF_INET; });
-  const Endpoint& chosen = four == endpoints.end() ? endpoints.front() : *four;
+std::string numbers_of(const Endpoint& endpoint) {
   char host[NI_MAXHOST];
-  TERCET_CHECK(
-      getnameinfo(chosen.get(), chosen.size, host, sizeof host, nullptr, 0, NI_NUMERICHOST) == 0);
+  TERCET_CHECK(getnameinfo(endpoint.get(), endpoint.size, host, sizeof host, nullptr, 0,
+                           NI_NUMERICHOST) == 0);
   return host;
 }
 
-// Nothing that is written reaches the proxy until that has agreed.
-class TunnelStream final : public Stream, private Stream::Reader {
+// One CONNECT, until the proxy has answered it.
+class TunnelRequest final : public StaggeredAttempts::Attempt, private Stream::Reader {
  public:
-  TunnelStream(EventLoop& loop, const CallProxy& proxy, const HostPort& server,
-               const Resolve& resolve) {
-    const auto open = [this, &loop, proxy](const HostPort& target) {
-      stand_on(dial(loop, proxy.server));
-      below_->write(fmt::format("CONNECT {0} HTTP/1.1\r\nHost: {0}\r\n{1}\r\n", target.address(),
-                                proxy.headers));
-    };
-    answer_->expect_no_body(true);
-    if (!resolve) {
-      open(server);
-      return;
-    }
-    resolve(server, lifetime_.guard([this, &loop, open,
-                                     port = server.port](const Endpoints& found) {
-      found ? open({numbers_of_one(*found), port}) : stand_on(failed_stream(loop, found.error()));
-      is_unresolved_ = !found;
-    }));
+  // It may destroy the request. `surplus` came behind the proxy's agreement.
+  using Done =
+      std::function<void(const Attempt&, Result<std::unique_ptr<Stream>> tunnel, ByteView surplus)>;
+
+  TunnelRequest(std::unique_ptr<Stream> to_proxy, const HostPort& target, ByteView headers,
+                Done done)
+      : stream_(std::move(to_proxy)), done_(std::move(done)) {
+    answer_.expect_no_body(true);
+    stream_->start(*this);
+    stream_->write(
+        fmt::format("CONNECT {0} HTTP/1.1\r\nHost: {0}\r\n{1}\r\n", target.address(), headers));
   }
 
-  void start(Stream::Reader& reader) override { reader_ = &reader; }
+ private:
+  static constexpr size_t kLongestAnswer = 16 << 10;
+
+  void on_bytes(ByteView bytes) override {
+    using enum http::Parser::Step;
+    for (http::Parser::Step step; (step = answer_.advance(bytes)) != kNeedsMore;) {
+      if (step == kError) return end(fail("the operator's proxy did not answer in HTTP"));
+      const uint16_t status = answer_.status();
+      if (status >= 300)
+        return end(fail("the operator's proxy refused the connection with status {}", status));
+      if (step == kMessage && status >= 200) return end(std::move(stream_), bytes);
+    }
+  }
+  void on_end() override { end(fail("the operator's proxy closed the connection")); }
+  // A tenant reads the reason, and is not told the proxy's address.
+  void on_error(ByteView) override { end(fail("cannot reach the operator's proxy")); }
+
+  void end(Result<std::unique_ptr<Stream>> tunnel, ByteView surplus = {}) {
+    std::exchange(done_, {})(*this, std::move(tunnel), surplus);
+  }
+
+  std::unique_ptr<Stream> stream_;
+  Done done_;
+  http::Parser answer_{http::Parser::Side::kLaxResponses, kLongestAnswer, SIZE_MAX};
+};
+
+// Nothing that is written reaches the proxy until that has agreed. So several of the server's
+// addresses may be tried, whatever the request is.
+class TunnelStream final : public Stream {
+ public:
+  TunnelStream(EventLoop& loop, CallProxy proxy, HostPort server, const Resolve& resolve)
+      : loop_(loop), proxy_(std::move(proxy)), server_(std::move(server)) {
+    if (resolve) {
+      resolve(server_, lifetime_.guard([this](const Endpoints& found) { try_endpoints(found); }));
+    } else {
+      race({Endpoint{}}, [this](const Endpoint&) { return ask_for(server_.host); });
+    }
+  }
+
+  void start(Reader& reader) override {
+    reader_ = &reader;
+    if (below_) below_->start(reader);
+  }
   void write(ByteView head, ByteView body) override {
-    if (!is_connecting()) return below_->write(head, body);
+    if (below_) return below_->write(head, body);
     early_.append(head).append(body);
   }
-  size_t backlog() const override { return is_connecting() ? early_.size() : below_->backlog(); }
-  bool has_unread() const override { return !is_connecting() && below_->has_unread(); }
+  size_t backlog() const override { return below_ ? below_->backlog() : early_.size(); }
+  bool has_unread() const override { return below_ && below_->has_unread(); }
   void set_reading(bool reading) override {
     is_reading_ = reading;
-    if (!is_connecting()) below_->set_reading(reading);
+    if (below_) below_->set_reading(reading);
   }
   void join(Party party) override {
     party_ = party;
     if (below_) below_->join(party);
   }
   void limit_each_read(size_t bytes) override {
+    longest_read_ = bytes;
     if (below_) below_->limit_each_read(bytes);
   }
-  bool is_connecting() const override { return answer_ != nullptr; }
+  bool is_connecting() const override { return !below_; }
   void finish() override {
     if (below_) below_->finish();
   }
 
  private:
-  static constexpr size_t kLongestAnswer = 16 << 10;
-
-  void stand_on(std::unique_ptr<Stream> below) {
-    below_ = std::move(below);
-    if (party_) below_->join(*party_);
-    below_->start(*this);
-  }
-
-  void on_bytes(ByteView bytes) override {
-    using enum http::Parser::Step;
-    const auto alive = lifetime_.observe();
-    while (!alive.expired() && is_connecting()) {
-      const http::Parser::Step step = answer_->advance(bytes);
-      if (step == kNeedsMore) return;
-      if (step == kError) return fail_now("the operator's proxy did not answer in HTTP");
-      const uint16_t status = answer_->status();
-      if (status >= 300)
-        return fail_now(
-            fmt::format("the operator's proxy refused the connection with status {}", status));
-      if (step == kMessage && status >= 200) on_agreed();
+  void try_endpoints(Endpoints found) {
+    if (!found) {
+      failure_ = found.error().message;
+      return loop_.defer(lifetime_.guard([this] { report_failure(); }));
     }
-    if (!alive.expired() && !bytes.empty()) reader_->on_bytes(bytes);
+    // Every proxy has IPv4, and many have nothing else.
+    std::stable_partition(found->begin(), found->end(),
+                          [](const Endpoint& each) { return each.storage.ss_family == AF_INET; });
+    race(*found, [this](const Endpoint& each) { return ask_for(numbers_of(each)); });
   }
 
-  void on_agreed() {
-    answer_.reset();
+  void race(const std::vector<Endpoint>& endpoints, StaggeredAttempts::Begin begin) {
+    attempts_.emplace(loop_, endpoints, std::move(begin), [this] { report_failure(); });
+  }
+
+  std::unique_ptr<TunnelRequest> ask_for(const std::string& host) {
+    std::unique_ptr<Stream> to_proxy = dial(loop_, proxy_.server);
+    if (party_) to_proxy->join(*party_);
+    return std::make_unique<TunnelRequest>(std::move(to_proxy), HostPort{host, server_.port},
+                                           proxy_.headers,
+                                           std::bind_front(&TunnelStream::conclude, this));
+  }
+
+  void conclude(const StaggeredAttempts::Attempt& attempt, Result<std::unique_ptr<Stream>> tunnel,
+                ByteView surplus) {
+    if (!tunnel) {
+      failure_ = tunnel.error().message;
+      return attempts_->note_failure(attempt);
+    }
+    attempts_.reset();
+    below_ = std::move(*tunnel);
+    below_->start(*reader_);
+    if (party_) below_->join(*party_);
+    below_->limit_each_read(longest_read_);
     below_->set_reading(is_reading_);
+    const auto alive = lifetime_.observe();
     reader_->on_connected();
-    if (early_.empty()) return;
-    below_->write(std::exchange(early_, {}));
-    if (below_->backlog() == 0) reader_->on_drained();
+    if (!early_.empty()) {
+      below_->write(std::exchange(early_, {}));
+      if (below_->backlog() == 0) reader_->on_drained();
+    }
+    if (!alive.expired() && !surplus.empty()) reader_->on_bytes(surplus);
   }
 
-  void on_drained() override {
-    if (!is_connecting()) reader_->on_drained();
-  }
-  void on_end() override {
-    is_connecting() ? fail_now("the operator's proxy closed the connection") : reader_->on_end();
-  }
-  // A tenant reads the reason, and is not told the proxy's address.
-  void on_error(ByteView reason) override {
-    if (!is_connecting() || is_unresolved_) return reader_->on_error(reason);
-    fail_now("cannot reach the operator's proxy");
-  }
+  void report_failure() { reader_->on_error(std::exchange(failure_, {})); }
 
-  void fail_now(const std::string& reason) {
-    below_.reset();
-    reader_->on_error(reason);
-  }
-
-  std::unique_ptr<Stream> below_;
-  Stream::Reader* reader_ = nullptr;
-  std::unique_ptr<http::Parser> answer_ =
-      std::make_unique<http::Parser>(http::Parser::Side::kLaxResponses, kLongestAnswer, SIZE_MAX);
+  EventLoop& loop_;
+  const CallProxy proxy_;
+  const HostPort server_;
+  std::optional<StaggeredAttempts> attempts_;
+  std::string failure_;            // Of the last attempt.
+  std::unique_ptr<Stream> below_;  // Once the proxy has agreed. It then reports to the reader.
+  Reader* reader_ = nullptr;
   Bytes early_;
   std::optional<Party> party_;
+  size_t longest_read_ = SIZE_MAX;
   bool is_reading_ = true;
-  bool is_unresolved_ = false;
   Lifetime lifetime_;
 };
 

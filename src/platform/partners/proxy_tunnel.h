@@ -22,8 +22,8 @@ struct CallProxy {
   bool is_for(const Origin& origin) const;
 };
 
-// With `resolve`, the proxy is given an address from that, since it might find another for the
-// name.
+// With `resolve`, the proxy is given addresses from that, since it might find another for the name.
+// They race, as those of a direct connection do.
 std::unique_ptr<Stream> dial_through(EventLoop& loop, const CallProxy& proxy,
                                      const HostPort& server, const Resolve& resolve);
 

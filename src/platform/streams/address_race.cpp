@@ -12,9 +12,43 @@ constexpr size_t kMaxAttemptsAtOnce = 4;
 
 }  // namespace
 
-class AddressRace::Attempt final : private Poller::Watcher {
+StaggeredAttempts::StaggeredAttempts(Loop& loop, const std::vector<Endpoint>& endpoints,
+                                     Begin begin, Task on_all_failed)
+    : loop_(loop),
+      begin_(std::move(begin)),
+      on_all_failed_(std::move(on_all_failed)),
+      untried_(endpoints.begin(), endpoints.end()),
+      timer_(loop.make_timer([this] {
+        if (!untried_.empty()) return begin_next();
+        if (attempts_.empty()) std::exchange(on_all_failed_, {})();
+      })) {
+  begin_next();
+}
+
+void StaggeredAttempts::begin_next() {
+  const Endpoint endpoint = untried_.front();
+  untried_.pop_front();
+  // The families take turns, since a whole family may be broken.
+  const auto other = std::ranges::find_if(untried_, [&](const Endpoint& each) {
+    return each.storage.ss_family != endpoint.storage.ss_family;
+  });
+  if (other != untried_.end()) untried_.splice(untried_.begin(), untried_, other);
+
+  std::unique_ptr<Attempt> attempt = begin_(endpoint);
+  if (!attempt) return timer_->set(loop_.now());
+  if (attempts_.size() == kMaxAttemptsAtOnce) attempts_.pop_front();
+  attempts_.push_back(std::move(attempt));
+  if (!untried_.empty()) timer_->set(loop_.now() + kBetweenAttempts);
+}
+
+void StaggeredAttempts::note_failure(const Attempt& attempt) {
+  attempts_.remove_if([&](const auto& each) { return each.get() == &attempt; });
+  timer_->set(loop_.now());
+}
+
+class AddressRace::Dialling final : public StaggeredAttempts::Attempt, private Poller::Watcher {
  public:
-  Attempt(AddressRace& race, Descriptor socket, const Endpoint& endpoint)
+  Dialling(AddressRace& race, Descriptor socket, const Endpoint& endpoint)
       : race_(race), endpoint_(endpoint), socket_(std::move(socket)) {
     watch_.emplace(race.loop_.poller(), socket_.get(), static_cast<Watcher&>(*this), race.party_);
     watch_->want(false, true);
@@ -39,49 +73,29 @@ class AddressRace::Attempt final : private Poller::Watcher {
 
 AddressRace::AddressRace(EventLoop& loop, const std::vector<Endpoint>& endpoints, Party party,
                          Handler handler)
-    : loop_(loop),
-      party_(party),
-      handler_(std::move(handler)),
-      untried_(endpoints.begin(), endpoints.end()),
-      timer_(loop.make_timer([this] {
-        if (!untried_.empty()) return begin_next();
-        if (attempts_.empty()) std::exchange(handler_, {}).on_failure(last_error_);
-      })) {
-  begin_next();
+    : loop_(loop), party_(party), handler_(std::move(handler)) {
+  attempts_.emplace(loop, endpoints, std::bind_front(&AddressRace::begin, this),
+                    [this] { std::exchange(handler_, {}).on_failure(last_error_); });
 }
 
-AddressRace::~AddressRace() = default;
-
-void AddressRace::begin_next() {
-  const Endpoint endpoint = untried_.front();
-  untried_.pop_front();
-  // The families take turns, since a whole family may be broken.
-  const auto other = std::ranges::find_if(untried_, [&](const Endpoint& each) {
-    return each.storage.ss_family != endpoint.storage.ss_family;
-  });
-  if (other != untried_.end()) untried_.splice(untried_.begin(), untried_, other);
-
+std::unique_ptr<StaggeredAttempts::Attempt> AddressRace::begin(const Endpoint& endpoint) {
   Descriptor socket = open_socket(endpoint.storage.ss_family);
   if (!socket ||
       (::connect(socket.get(), endpoint.get(), endpoint.size) != 0 && errno != EINPROGRESS)) {
     last_error_ = errno;
-    return timer_->set(loop_.now());
+    return nullptr;
   }
-  if (attempts_.size() == kMaxAttemptsAtOnce) attempts_.pop_front();
-  attempts_.emplace_back(*this, std::move(socket), endpoint);
-  if (!untried_.empty()) timer_->set(loop_.now() + kBetweenAttempts);
+  return std::make_unique<Dialling>(*this, std::move(socket), endpoint);
 }
 
-void AddressRace::conclude(const Attempt& attempt, Descriptor socket, int error) {
-  if (error == 0) {
-    const Endpoint winner = attempt.endpoint();
-    attempts_.clear();
-    timer_.reset();
-    return std::exchange(handler_, {}).on_connected(std::move(socket), winner);
+void AddressRace::conclude(const Dialling& attempt, Descriptor socket, int error) {
+  if (error != 0) {
+    last_error_ = error;
+    return attempts_->note_failure(attempt);
   }
-  last_error_ = error;
-  attempts_.remove_if([&](const Attempt& each) { return &each == &attempt; });
-  timer_->set(loop_.now());
+  const Endpoint winner = attempt.endpoint();
+  attempts_.reset();
+  std::exchange(handler_, {}).on_connected(std::move(socket), winner);
 }
 
 }  // namespace tercet::net

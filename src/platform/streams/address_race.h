@@ -12,6 +12,35 @@
 
 namespace tercet::net {
 
+// Which address is tried when, whatever an attempt is. Once one succeeds, destroy this.
+class StaggeredAttempts {
+ public:
+  // Destroying one gives it up.
+  class Attempt {
+   public:
+    virtual ~Attempt() = default;
+  };
+  // Null if the attempt has failed at once.
+  using Begin = std::function<std::unique_ptr<Attempt>(const Endpoint&)>;
+
+  // `on_all_failed` is called from the loop, and may destroy this.
+  StaggeredAttempts(Loop& loop, const std::vector<Endpoint>& endpoints, Begin begin,
+                    Task on_all_failed);
+
+  // Destroys the attempt.
+  void note_failure(const Attempt& attempt);
+
+ private:
+  void begin_next();
+
+  Loop& loop_;
+  const Begin begin_;
+  Task on_all_failed_;
+  std::list<Endpoint> untried_;
+  std::list<std::unique_ptr<Attempt>> attempts_;
+  std::unique_ptr<Timer> timer_;
+};
+
 class AddressRace {
  public:
   // One of them is called, once, and not from the constructor. Either may destroy the race.
@@ -22,21 +51,18 @@ class AddressRace {
 
   AddressRace(EventLoop& loop, const std::vector<Endpoint>& endpoints, Party party,
               Handler handler);
-  ~AddressRace();
 
  private:
-  class Attempt;
+  class Dialling;
 
-  void begin_next();
-  void conclude(const Attempt& attempt, Descriptor socket, int error);
+  std::unique_ptr<StaggeredAttempts::Attempt> begin(const Endpoint& endpoint);
+  void conclude(const Dialling& attempt, Descriptor socket, int error);
 
   EventLoop& loop_;
   const Party party_;
   Handler handler_;
-  std::list<Endpoint> untried_;
-  std::list<Attempt> attempts_;
   int last_error_ = 0;
-  std::unique_ptr<Timer> timer_;
+  std::optional<StaggeredAttempts> attempts_;
 };
 
 }  // namespace tercet::net

@@ -8,6 +8,7 @@
 #include "platform/http/parser.h"
 #include "platform/net/acceptor.h"
 #include "platform/partners/content_coding.h"
+#include "platform/partners/proxy_tunnel.h"
 #include "platform/streams/address_race.h"
 #include "platform/streams/tcp_stream.h"
 #include "support/loop_test.h"
@@ -181,6 +182,79 @@ TEST_F(PartnerClient, ConnectsPastAnAddressThatIsSilent) {
       {[&](net::Descriptor socket, const net::Endpoint&) { connected = std::move(socket); },
        [](int) { ADD_FAILURE(); }});
   EXPECT_TRUE(eventually([&] { return connected && peers.size() == 1; }));
+}
+
+TEST_F(PartnerClient, TakesNoSurplusByteForTheNextResponse) {
+  Client lenient(loop, {.connections = 1, .is_lenient = true});
+  const auto get = [&] {
+    lenient.send(
+        {"GET", fmt::format("http://{}/request-{}", acceptor->address(), ++sent)}, 30s,
+        [this](const Result<Response>& response) {
+          outcome = response ? Bytes(response->body) : response.error().message;
+        },
+        {}, Client::Reuse::kAnyConnection);
+  };
+  const Bytes first = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nno";
+  for (const ByteView when : {"while the next waits", "with the response", "later"}) {
+    for (const Bytes& surplus : {Bytes("}"), Bytes("\r"), first, Bytes("\r\n")}) {
+      SCOPED_TRACE(fmt::format("{}: {}", when, surplus));
+      outcome.reset();
+      get();
+      await_request();
+      const size_t connections = peers.size();
+      if (when == "while the next waits") get();
+      peers.back().stream->write(when == "later" ? first : first + surplus);
+      EXPECT_EQ(await_outcome(), "no");
+      outcome.reset();
+      if (when == "later") {
+        peers.back().stream->write(surplus);
+        ASSERT_TRUE(eventually([&] { return peers.back().closed || surplus == "\r\n"; }));
+      }
+      if (when != "while the next waits") get();
+      answer();
+      ASSERT_EQ(await_outcome(), "ok");
+      if (when == "later") continue;
+      EXPECT_EQ(peers.size() == connections, surplus == "\r\n");
+    }
+  }
+}
+
+// The acceptor stands for the proxy, so none of the partner's addresses is dialled.
+class ProxyTunnel : public PartnerClient {
+ protected:
+  test::RawPeer& await_connect(const std::string& host) {
+    const auto names_it = [&](const auto& peer) { return peer.has_heard("CONNECT " + host); };
+    EXPECT_TRUE(eventually([&] { return std::ranges::any_of(peers, names_it); }));
+    return peers.at(std::ranges::find_if(peers, names_it) - peers.begin());
+  }
+
+  static void find_three(const net::HostPort& where, const net::Resolver::Done& done) {
+    std::vector<net::Endpoint> all;
+    for (const char* host : {"127.0.0.11", "127.0.0.12", "127.0.0.13"})
+      all.push_back(net::resolve_numbers({host, where.port}).value().front());
+    done(all);
+  }
+
+  test::RawPeer caller{net::dial_through(loop, {*net::parse_address(acceptor->address())},
+                                         {"shop.test", 80}, find_three)};
+};
+
+TEST_F(ProxyTunnel, GoesOnPastAddressesThatAreRefusedOrSilentAndSendsOnlyOnce) {
+  caller.stream->write("payment");
+  await_connect("127.0.0.11:80").stream->write("HTTP/1.1 503 Unreachable\r\n\r\n");
+  const test::RawPeer& silent = await_connect("127.0.0.12:80");
+  test::RawPeer& open = await_connect("127.0.0.13:80");
+  open.stream->write("HTTP/1.1 200 Established\r\n\r\nhello");
+  EXPECT_TRUE(eventually(
+      [&] { return open.has_heard("payment") && caller.heard == "hello" && silent.closed; }));
+  EXPECT_EQ(std::ranges::count_if(peers, [](auto& peer) { return peer.has_heard("payment"); }), 1);
+}
+
+TEST_F(ProxyTunnel, FailsAsNeverOpenedOnceEveryAddressHas) {
+  for (const char* host : {"127.0.0.11", "127.0.0.12", "127.0.0.13"})
+    await_connect(host).stream->write("HTTP/1.1 403 Forbidden\r\n\r\n");
+  EXPECT_TRUE(eventually([&] { return caller.closed; }));
+  EXPECT_TRUE(caller.stream->has_never_opened());
 }
 
 }  // namespace
