@@ -53,7 +53,7 @@ void Members::post(Member member, ByteView path, ByteView body, Duration timeout
               [this, member, done = std::move(done)](const Result<Response>& response) {
                 if (response && response->status == 200 && !response->body.empty())
                   return done(response->body);
-                if (!response || response->status != 400) note_failure(member);
+                note_failure(member);
                 done(fail("etcd at {}: {}", endpoints_[member],
                           response ? error_message(response->body) : response.error().message));
               });

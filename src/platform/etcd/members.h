@@ -25,7 +25,7 @@ class Members {
   void note_success(Member member);
   bool has_succeeded() const { return has_succeeded_; }
 
-  // Notes a failure itself, unless the request was at fault.
+  // Notes any failure itself. No status proves the request at fault: a learner refuses with 400.
   void post(Member member, ByteView path, ByteView body, Duration timeout, Done done);
   std::unique_ptr<http::Client::Download> stream(Member member, ByteView path, ByteView body,
                                                  http::Client::DownloadHandler handler);

@@ -24,11 +24,12 @@ class HedgedCallTest : public test::LoopTest {
 
   void serve(Members::Member member, http::Responder responder) {
     if (member == 0) return frozen.push_back(std::move(responder));
-    if (refusals_left-- > 0) return responder.send({503, {}, "no leader"});
+    if (refusals_left-- > 0) return responder.send({refusal, {}, "no leader"});
     responder.send({200, {}, "answer"});
   }
 
   int refusals_left = 0;
+  uint16_t refusal = 503;
   std::vector<std::unique_ptr<http::Server>> servers;
   std::vector<http::Responder> frozen;
   std::optional<Members> members;
@@ -42,6 +43,18 @@ TEST_F(HedgedCallTest, ACallOutlastsAnElectionWithoutWaitingForTheFrozenMemberOr
   ASSERT_TRUE(eventually([&] { return answer && !frozen.empty(); }));
   EXPECT_EQ(answer, "answer");
   EXPECT_EQ(frozen.size(), 1u);
+}
+
+// From release 3.6 on, that is how a learner refuses every read and write.
+TEST_F(HedgedCallTest, TheNextMemberIsAskedAfterA400Too) {
+  refusal = 400;
+  refusals_left = 1;
+  members->note_success(1);
+  std::optional<bool> has_succeeded;
+  HedgedCall::start(loop, *members, {.path = "/", .timeout = 1h},
+                    [&](const Result<ByteView>& body, bool) { has_succeeded = body.has_value(); });
+  ASSERT_TRUE(eventually([&] { return has_succeeded == false; }));
+  EXPECT_EQ(members->current(), 2u);
 }
 
 }  // namespace
