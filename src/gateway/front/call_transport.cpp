@@ -18,7 +18,7 @@ class HttpTransport final : public CallTransport {
       : CallTransport(loop),
         loop_(loop),
         options_(std::move(options)),
-        public_resolver_(std::bind_front(&net::Resolver::resolve, &loop.resolver())),
+        public_resolver_(std::bind_front(&net::Resolver::look_up, &loop.resolver())),
         tidying_(loop.make_timer([this] { tidy(); })) {
     if (!options_.tls) options_.tls = net::Tls::for_client({}).value_or(nullptr);
   }

@@ -73,11 +73,12 @@ class TcpStream final : public Stream, private Poller::Watcher {
     if (connected) watch_->expect_bytes();
   }
 
-  void dial(const HostPort& server) {
+  void dial(const HostPort& server, Priority priority) {
     server_ = server.address();
     if (const Endpoints endpoints = resolve_numbers(server)) return try_endpoints(endpoints);
-    loop_.resolver().resolve(
-        server, lifetime_.guard([this](const Endpoints& found) { try_endpoints(found); }));
+    loop_.resolver().resolve(server, priority, lifetime_.guard([this](const Endpoints& found) {
+      try_endpoints(found);
+    }));
   }
 
   void dial(const HostPort& server, const Resolve& resolve) {
@@ -288,7 +289,7 @@ class TcpStream final : public Stream, private Poller::Watcher {
 
 std::unique_ptr<Stream> dial(EventLoop& loop, const HostPort& server, Priority priority) {
   auto stream = std::make_unique<TcpStream>(loop, priority);
-  stream->dial(server);
+  stream->dial(server, priority);
   return stream;
 }
 

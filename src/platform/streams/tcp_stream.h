@@ -15,7 +15,7 @@ namespace tercet::net {
 // Races the host's addresses: see AddressRace.
 std::unique_ptr<Stream> dial(EventLoop& loop, const HostPort& server,
                              Priority priority = Priority::kOrdinary);
-// As Resolver::resolve(), but it may answer at once.
+// As Resolver::look_up(), but it may answer at once.
 using Resolve = std::function<void(const HostPort&, Resolver::Done)>;
 // Connects only to what `resolve` gives, even for a host in numbers.
 std::unique_ptr<Stream> dial(EventLoop& loop, const HostPort& server, const Resolve& resolve);

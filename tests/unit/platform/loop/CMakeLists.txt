@@ -1,0 +1,1 @@
+tercet_unit_test(loop THREADS tercet::platform::loop tercet::fakes)
