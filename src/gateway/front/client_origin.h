@@ -3,6 +3,8 @@
 // its own.
 #pragma once
 
+#include <absl/strings/ascii.h>
+
 #include "common/exchange/exchange.h"
 #include "platform/http/headers.h"
 #include "platform/os/address.h"
@@ -13,9 +15,16 @@ namespace tercet::front {
 constexpr ByteView kClientIpHeader = "Tercet-Client-IP";
 constexpr ByteView kForwardedByTercet = "by=_tercet";  // In a Forwarded header (RFC 7239).
 
+// A guest's parser may ignore case and spaces, and undo quotes and their escapes.
+inline bool is_forwarded_by_tercet(ByteView value) {
+  Bytes plain = absl::AsciiStrToLower(Bytes(value));
+  std::erase_if(plain, [](char each) { return ByteView("\"\\ \t").find(each) != ByteView::npos; });
+  return plain.find(kForwardedByTercet) != Bytes::npos;
+}
+
 inline bool is_client_origin(const http::Header& header) {
   return header.is(kClientIpHeader) ||
-         (header.is("forwarded") && header.value.find(kForwardedByTercet) != ByteView::npos);
+         (header.is("forwarded") && is_forwarded_by_tercet(header.value));
 }
 
 struct ClientOrigin {

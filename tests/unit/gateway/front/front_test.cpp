@@ -96,6 +96,15 @@ TEST_F(FrontTest, TheGuestLearnsItsClientsAddressWhichNoClientCanSupply) {
   EXPECT_TRUE(may_change_on_retry("tercet-client-ip"));
 }
 
+TEST_F(FrontTest, NoSpellingOfTheGatewaysForwardedHeaderPasses) {
+  for (const char* by : {"by=_tercet", "BY=_Tercet", "BY=\"_tercet\"", "by = \"\\_ter\\cet\""}) {
+    call("/g/shop", fmt::format("Forwarded: host=other.test;{}\r\n", by));
+    EXPECT_FALSE(http::find_header(submitted.value().headers, "forwarded")) << by;
+  }
+  call("/g/shop", "Forwarded: by=_proxy\r\n");
+  EXPECT_EQ(http::find_header(submitted.value().headers, "forwarded"), "by=_proxy");
+}
+
 TEST_F(FrontTest, ALocationThatMeansTheGuestGetsThePrefixThatItsClientUsed) {
   spec.name = "shop";
   const auto location_for = [&](ByteView target, ByteView name, ByteView given) {
