@@ -40,8 +40,8 @@ set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-# Gateways load it when they start.
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "libmimalloc2.0, libcurl4")
+# Nodes load these as they run. Without the certificates, no call to an https partner succeeds.
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "libmimalloc2.0, libcurl4, ca-certificates")
 # Few machines of a cluster run etcd, and its package starts a server.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, prometheus")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/conffiles

@@ -42,7 +42,8 @@ class Package(unittest.TestCase):
         run("dpkg-deb", "--extract", cls.package, cls.root)
 
     def test_it_names_its_libraries_and_keeps_the_operators_settings(self):
-        self.assertIn("libssl3", run("dpkg-deb", "--field", self.package, "Depends"))
+        for needed in ("libssl3", "ca-certificates"):
+            self.assertIn(needed, run("dpkg-deb", "--field", self.package, "Depends"))
         [settings] = run("dpkg-deb", "--info", self.package, "conffiles").split()
         self.assertIn("ETCD=", (self.root / settings[1:]).read_text())
 
