@@ -344,6 +344,11 @@ paths:
       summary: Let it take replicas again.
       operationId: undrainHost
       tags: [controller]
+      parameters:
+        - name: only
+          in: query
+          description: Changes nothing unless the drain is a roll's.
+          schema: {type: string, enum: [roll]}
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Refusal"}
@@ -836,7 +841,7 @@ paths:
         "200":
           description: It is.
           content: {text/plain: {}}
-        "503": {$ref: "#/components/responses/Problem", description: It waits for etcd or for a leader.}
+        "503": {$ref: "#/components/responses/Problem", description: "It waits for etcd or for a leader, or it is stopping."}
         default: {$ref: "#/components/responses/Refusal"}
 
   /metrics:

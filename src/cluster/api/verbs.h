@@ -25,6 +25,9 @@ struct NoBody {};
 template <class Body, class Answer = void>
 struct ApiVerb : AdminRoute {};
 
+// The detail with which a node's GET /health fails once that node has been told to stop.
+constexpr std::string_view kNodeIsStopping = "it is stopping";
+
 namespace verbs {
 
 using enum Audience;
@@ -86,6 +89,7 @@ constexpr ApiVerb<NoBody> kSalvage{{"POST", "/v1/guests/*/salvage"}};
 constexpr ApiVerb<NoBody> kDrain{{"PUT", "/v1/hosts/*/drain"}};
 constexpr ApiVerb<NoBody> kDrainForRoll{{"PUT", "/v1/hosts/*/roll"}};
 constexpr ApiVerb<NoBody> kUndrain{{"DELETE", "/v1/hosts/*/drain"}};
+constexpr std::string_view kOnlyRolls = "?only=roll";  // A query of kUndrain.
 constexpr ApiVerb<NoBody> kForget{{"DELETE", "/v1/nodes/*"}};
 constexpr ApiVerb<NoBody> kForgetNeeded{{"DELETE", "/v1/needed-nodes/*"}};
 constexpr ApiVerb<NoBody> kDiscardKept{{"DELETE", "/v1/kept/*"}};

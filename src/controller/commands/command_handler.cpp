@@ -149,11 +149,11 @@ void CommandHandler::drain(const HostId& host, bool draining, Done<> done, const
   if (!parts_.state.hosts().contains(host)) {
     return done(refuse(Kind::kNotFound, "there is no host {}: see `tercet status`", host));
   }
-  // The operator may take over a roll's drain, but no roll the operator's.
-  if (draining && parts_.state.is_draining(host) &&
-      (by_roll || !parts_.state.is_drained_by_roll(host)))
+  // The operator may take over a roll's drain, but no roll takes over or undoes the operator's.
+  const bool is_rolls = parts_.state.is_drained_by_roll(host);
+  if (draining ? parts_.state.is_draining(host) && (by_roll || !is_rolls) : by_roll && !is_rolls)
     return parts_.chain.when_committed(std::move(done));
-  parts_.state.set_draining(host, draining, parts_.health.is_up(host), by_roll);
+  parts_.state.set_draining(host, draining, parts_.health.is_up(host), draining && by_roll);
   parts_.actions.note(by,
                       {.verb = "drain", .subject = host.value, .detail = draining ? "" : "undone"});
   parts_.seats.review(parts_.state.fleet().guests_on(host));

@@ -26,8 +26,9 @@ void serve_operator_verbs(ManagementApi& api) {
   api.serve(verbs::kDrainForRoll, [&](auto& call) {
     controller.drain({call.name}, true, call.done, call.by, /*by_roll=*/true);
   });
-  api.serve(verbs::kUndrain,
-            [&](auto& call) { controller.drain({call.name}, false, call.done, call.by); });
+  api.serve(verbs::kUndrain, [&](auto& call) {
+    controller.drain({call.name}, false, call.done, call.by, call.query == verbs::kOnlyRolls);
+  });
   api.serve(verbs::kForget, [&](auto& call) { controller.forget(call.name, call.done, call.by); });
   api.serve(verbs::kForgetNeeded, [&](auto& call) {
     controller.forget(call.name, call.done, call.by, /*is_forced=*/true);

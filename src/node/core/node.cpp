@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "cluster/api/tokens.h"
+#include "cluster/api/verbs.h"
 #include "cluster/membership/uplink.h"
 #include "cluster/records/keys.h"
 #include "node/core/credentials.h"
@@ -258,6 +259,11 @@ Result<> Node::serve(NodeRole& role) {
     log_.info("stopping");
     role.leave([this] { loop_.stop(); });
   });
+  // By default it would end the node with no handover, and systemd would take that for a clean
+  // exit.
+  loop_.on_signals({SIGHUP}, [this] {
+    log_.info("ignoring SIGHUP: new credentials are taken up without it, and SIGTERM stops a node");
+  });
   log_.info(fmt::format("started, with its admin port at {}", admin_url_));
   loop_.run(pins_ ? net::EventLoop::Pinning::kWhileHarmless : net::EventLoop::Pinning::kNever);
   if (outcome_) log_.info("stopped");
@@ -274,6 +280,7 @@ void Node::add_routes(NodeRole& role) {
   router_->add(
       "GET", "/health",
       [&](const Exchange& exchange) {
+        if (is_leaving_) return exchange.refuse_for_now(api::kNodeIsStopping);
         if (role.ready()) return exchange.reply_bytes("text/plain", "ready\n");
         exchange.refuse_for_now("it is waiting for etcd or for a leading controller");
       },

@@ -299,9 +299,11 @@ std::vector<Readiness> Cluster::health(const std::vector<api::NodeView>& nodes) 
   for (const api::NodeView& node : nodes) questions.push_back(question_for(node, "GET", "/health"));
   std::vector<Readiness> health;
   for (const Result<ApiResponse>& answer : messenger_.converse().ask_all(questions, kNodeTimeout)) {
-    health.push_back(!answer               ? Readiness::kSilent
-                     : answer->succeeded() ? Readiness::kReady
-                                           : Readiness::kAlive);
+    const Result<Bytes> outcome = answer.and_then(&ApiResponse::outcome);
+    health.push_back(!answer                                           ? Readiness::kSilent
+                     : outcome                                         ? Readiness::kReady
+                     : outcome.error().message == api::kNodeIsStopping ? Readiness::kStopping
+                                                                       : Readiness::kAlive);
   }
   return health;
 }

@@ -26,7 +26,7 @@ struct ClusterFile {
   TERCET_FIELDS(controllers, token, authority, record_dir, credentials_dir)
 };
 
-enum class Readiness { kSilent, kAlive, kReady };
+enum class Readiness { kSilent, kStopping, kAlive, kReady };
 
 class Cluster {
  public:

@@ -128,7 +128,22 @@ class MachineRestart {
     const std::string command = absl::StrReplaceAll(plan_.command, {{"{machine}", machine_}});
     if (std::system(command.c_str()) != 0) return fail("`{}` failed", command);
     TERCET_TRY(await([&] { return check_restarted(*before); }));
-    return await([this] { return set_draining(cluster_, to_drain_, false); });
+    return await([this] { return undo_drains(); });
+  }
+
+  // The operator may have drained a host meanwhile. The leader checks that too, unless it is of the
+  // last release, which ignores the query.
+  Result<> undo_drains() const {
+    const Result<api::ClusterView> status = cluster_.status();
+    TERCET_TRY(status);
+    api::ApiVerb<api::NoBody> undrain = api::verbs::kUndrain;
+    const std::string pattern = fmt::format("{}{}", undrain.pattern, api::verbs::kOnlyRolls);
+    undrain.pattern = pattern.c_str();
+    for (const api::HostView& host : status->hosts) {
+      if (host.drained_by_roll && std::ranges::count(to_drain_, host.id) > 0)
+        TERCET_TRY(cluster_.call(undrain, host.id));
+    }
+    return {};
   }
 
   const client::Cluster& cluster_;

@@ -27,6 +27,7 @@ using State = DetachedProcess::State;
 // Since the last process became ready, so that a large cluster on few cores has the time it needs.
 constexpr Duration kStartPatience = 30s;
 constexpr Duration kRecoveryPatience = 5s;  // Some guests never recover without the operator.
+constexpr Duration kStopPatience = 80s;     // A gateway stays a minute for its open calls.
 constexpr Duration kPollPeriod = 25ms;
 
 std::string last_line_of(const fs::path& log) {
@@ -192,13 +193,15 @@ bool LocalCluster::is_settling(const std::vector<Member>& members, const api::Cl
          std::ranges::any_of(status.archivers, awaits_peers);
 }
 
-// Looks for the dead in every round: one that was killed a moment ago may have seemed alive.
+// Looks for the dead in every round: one that was killed a moment ago may have seemed alive. One
+// that is stopping is waited for, and then started again.
 Result<api::ClusterView> LocalCluster::await_ready(std::vector<Member>& members) const {
   const Result<client::Cluster> cluster = client::Cluster::open(cluster_file());
   TERCET_TRY(cluster);
   std::set<int64_t> answering;
   std::optional<RealTime> etcd_started;
-  for (RealTime progress = real_now();; std::this_thread::sleep_for(kPollPeriod)) {
+  const RealTime began = real_now();
+  for (RealTime progress = began;; std::this_thread::sleep_for(kPollPeriod)) {
     std::vector<const Member*> asked;
     std::vector<api::NodeView> ports;
     for (Member& member : members) {
@@ -222,6 +225,8 @@ Result<api::ClusterView> LocalCluster::await_ready(std::vector<Member>& members)
           asked[at]->started_now ? client::Readiness::kReady : client::Readiness::kAlive;
       if (health[at] < enough) {
         awaited = asked[at];
+        if (health[at] == client::Readiness::kStopping && real_now() - began < kStopPatience)
+          progress = real_now();
       } else {
         answering.insert(asked[at]->process.pid);
         progress = real_now();

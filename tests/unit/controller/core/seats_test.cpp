@@ -327,6 +327,20 @@ TEST_F(Seats, ADrainedHostGetsNothingUntilItIsUndrained) {
   EXPECT_TRUE(deploy("next", {{"h1"}, {"h2"}, {"h4"}}));
 }
 
+TEST_F(Seats, ARollUndoesOnlyItsOwnDrain) {
+  start_cluster(4);
+  const auto drain = [&](bool on, bool by_roll) {
+    EXPECT_TRUE(ask([&](auto done) { leader().drain({"h1"}, on, done, {}, by_roll); }));
+    return count_keys(cluster::keys::kDrains);
+  };
+  EXPECT_EQ(drain(true, /*by_roll=*/true), 1u);
+  EXPECT_EQ(drain(false, /*by_roll=*/true), 0u);
+  drain(true, /*by_roll=*/true);
+  drain(true, /*by_roll=*/false);
+  EXPECT_EQ(drain(false, /*by_roll=*/true), 1u);
+  EXPECT_EQ(drain(false, /*by_roll=*/false), 0u);
+}
+
 TEST_F(Seats, AReturningHostIsToldThatItsReplicasAreStale) {
   crowd_first_host(1, 1);
   kill("h1");

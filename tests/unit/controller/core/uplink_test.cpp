@@ -31,5 +31,38 @@ TEST_F(UplinkTest, ANodeKeepsTheLinkThatReachedARestartedControllerBeforeItsReco
   EXPECT_EQ(closed, 0u);
 }
 
+TEST_F(UplinkTest, AProcessMustEndOnceAnotherHasTakenItsId) {
+  struct Twin : Node, cluster::Followed {
+    Twin(sim::World& world, const std::string& machine) : Node(world, machine) {
+      own.on_unfit = [this](const Error& error) { complaint = error.message; };
+      HostRecord record{{.id = "h9", .machine = machine}, machine + ":1"};
+      uplink.emplace(own,
+                     cluster::Uplink::identify(own, Role::kHost, cluster::keys::kHosts, record),
+                     *this, cluster::Uplink::Handler{});
+    }
+    ~Twin() override { process.loop.stop(); }
+
+    Store::Revision revision() const override { return 0; }
+    void refresh() override {}
+    void foresee(std::vector<Store::Item>) override {}
+
+    cluster::Context own = context();
+    std::optional<cluster::Uplink> uplink;
+    std::string complaint;
+  };
+  start_cluster(3);
+  const Twin first(world, "old");
+  ASSERT_TRUE(eventually([&] { return first.uplink->accepted(); }));
+  kill(leader_id());
+  wait(10s);
+  EXPECT_EQ(first.complaint, "");
+
+  const Twin second(world, "new");
+  wait(10s);
+  EXPECT_THAT(first.complaint, testing::HasSubstr("on new, has taken the id h9"));
+  EXPECT_TRUE(second.uplink->accepted());
+  EXPECT_EQ(second.complaint, "");
+}
+
 }  // namespace
 }  // namespace tercet::controller

@@ -1,0 +1,15 @@
+# A brief twin silenced a host for good
+
+Script: `brief-twin-silences-a-host-for-good`
+
+Found by: a model's outside check of release 0.3.0.
+
+**How it showed.** A second process ran for some seconds under a host's id. The first then stayed alive and out of the cluster, logged nothing, and left its guest paused.
+
+**Cause.** A process never takes its record back from a successor, which is safe. But nothing followed from finding one.
+
+**Fix.** A host, gateway or archiver that finds another process in its record names that process and exits, so that its unit starts it again. One that is already leaving finishes that first.
+
+**Test.** `AProcessMustEndOnceAnotherHasTakenItsId`, `cluster.leaving`
+
+**Cost.** Two processes with one id that are both restarted now displace each other in turn, and each says so. Before, the later one won in silence. Refusing the newcomer would need the leader's word on whether the old one lives, and would delay every restart after a loss of power.
