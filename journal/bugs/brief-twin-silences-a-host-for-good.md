@@ -8,7 +8,7 @@ Found by: a model's outside check of release 0.3.0.
 
 **Cause.** A process never takes its record back from a successor, which is safe. But nothing followed from finding one.
 
-**Fix.** A host, gateway or archiver that finds another process in its record names that process and exits, so that its unit starts it again. One that is already leaving finishes that first.
+**Fix.** A host or gateway that finds another process in its record names that process and exits, so that its unit starts it again. One that is already leaving finishes that first. Controllers and archivers write their records again by themselves.
 
 **Test.** `AProcessMustEndOnceAnotherHasTakenItsId`, `cluster.leaving`
 

@@ -8,7 +8,7 @@ Found by: a model's outside check of release 0.3.0.
 
 **Cause.** The roll ended with an unconditional undrain of the hosts that it had listed at its start.
 
-**Fix.** It undrains with `?only=roll`, which the leader applies only while the drain is still a roll's. A leader of 0.3.0 ignores the query, so the roll also looks at the status first.
+**Fix.** It undrains with `?only=roll`, which the leader applies only while the drain is still a roll's. A leader of 0.3.0 refuses that query, so with such a leader the roll only looks at the status first.
 
 **Test.** `ARollUndoesOnlyItsOwnDrain`, `test_a_roll_leaves_a_drain_that_the_operator_gave_meanwhile`
 

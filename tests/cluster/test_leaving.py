@@ -41,7 +41,7 @@ class Leaving(ClusterTest):
             self.assertTrue(is_running(cluster.pid(node)))
 
     def test_a_node_ends_when_another_process_takes_its_id(self):
-        cluster = self.start(hosts=3, gateways=1, controllers=1, archivers=1)
+        cluster = self.start(hosts=3, gateways=1, controllers=1, archivers=0)
 
         def elsewhere(word, node):
             name, _, value = word.partition("=")
@@ -49,7 +49,7 @@ class Leaving(ClusterTest):
                 return f"{name}={value.rpartition(':')[0]}:0"
             return f"{name}={cluster.folder}/second-{node}" if name == "--data-dir" else word
 
-        for node in ("h1", "g1", "a1"):
+        for node in ("h1", "g1"):
             words = pathlib.Path(f"/proc/{cluster.pid(node)}/cmdline").read_text().split("\0")[:-1]
             with subprocess.Popen([elsewhere(word, node) for word in words], stderr=subprocess.DEVNULL) as twin:
                 try:

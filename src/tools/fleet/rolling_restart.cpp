@@ -132,13 +132,16 @@ class MachineRestart {
   }
 
   // The operator may have drained a host meanwhile. The leader checks that too, unless it is of the
-  // last release, which ignores the query.
+  // last release, which would refuse the query.
   Result<> undo_drains() const {
     const Result<api::ClusterView> status = cluster_.status();
     TERCET_TRY(status);
     api::ApiVerb<api::NoBody> undrain = api::verbs::kUndrain;
     const std::string pattern = fmt::format("{}{}", undrain.pattern, api::verbs::kOnlyRolls);
-    undrain.pattern = pattern.c_str();
+    const auto is_old_leader = [](const api::ControllerView& controller) {
+      return controller.leader && controller.newest_format < number_of(Format::kSixth);
+    };
+    if (std::ranges::none_of(status->controllers, is_old_leader)) undrain.pattern = pattern.c_str();
     for (const api::HostView& host : status->hosts) {
       if (host.drained_by_roll && std::ranges::count(to_drain_, host.id) > 0)
         TERCET_TRY(cluster_.call(undrain, host.id));

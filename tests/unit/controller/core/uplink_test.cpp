@@ -35,7 +35,7 @@ TEST_F(UplinkTest, AProcessMustEndOnceAnotherHasTakenItsId) {
   struct Twin : Node, cluster::Followed {
     Twin(sim::World& world, const std::string& machine) : Node(world, machine) {
       own.on_unfit = [this](const Error& error) { complaint = error.message; };
-      HostRecord record{{.id = "h9", .machine = machine}, machine + ":1"};
+      cluster::HostRecord record{{.id = "h9", .machine = machine}, machine + ":1"};
       uplink.emplace(own,
                      cluster::Uplink::identify(own, Role::kHost, cluster::keys::kHosts, record),
                      *this, cluster::Uplink::Handler{});
