@@ -112,6 +112,7 @@ void Http2Connection::erase(StreamId stream) {
   std::unique_ptr<Exchange> exchange = std::move(place->exchange);
   exchanges_.erase(place);
   last_found_ = {};
+  if (exchange->is_cancelled) --cancelled_;
   if (exchange->on_turn_wasted) exchange->on_turn_wasted();
   let_go_of_request(*exchange);
   reply_bytes_ -= exchange->reply.size() + exchange->shared_reply.size();
@@ -223,7 +224,7 @@ void Http2Connection::on_stream_closed(StreamId stream, Http2Error) {
   Exchange* exchange = find(stream);
   if (!exchange) return;
   if (exchange->stage == Stage::kUnanswered) {
-    exchange->is_cancelled = true;
+    if (!std::exchange(exchange->is_cancelled, true)) ++cancelled_;
     return;
   }
   // A few bytes can stand for a long head, which was then unpacked for nothing.
@@ -391,6 +392,12 @@ void Http2Connection::settle_soon() {
 void Http2Connection::settle() {
   now_ = loop_.now();
   attend_to_changes();
+  // The client takes its cancelled streams for free, so it would retry here and be refused again
+  // and again. This sends it to a new connection.
+  if (phase_ == Phase::kOpen && cancelled_ > 0 && exchanges_.size() >= limits_.pipeline) {
+    take_no_more_streams();
+    hold_output();
+  }
   if (!is_finished() && !holds_output_) write_frames();
   if (!is_finished() && session_.is_over() && stream_->backlog() == 0) linger();
   if (phase_ == Phase::kLingering && client_ended_) close();
@@ -453,9 +460,14 @@ void Http2Connection::linger() {
   stream_->finish();
 }
 
-void Http2Connection::wind_down() {
+void Http2Connection::take_no_more_streams() {
   if (phase_ != Phase::kOpen) return;
   phase_ = Phase::kClosing;
+  session_.go_away();
+}
+
+void Http2Connection::wind_down() {
+  if (is_finished()) return;
   for (size_t place = 0; place < exchanges_.size();) {
     if (exchanges_[place].exchange->stage != Stage::kReading) {
       ++place;
@@ -464,7 +476,7 @@ void Http2Connection::wind_down() {
     session_.reset(exchanges_[place].id, Http2Error::kRefusedStream);
     erase(exchanges_[place].id);
   }
-  session_.go_away();
+  take_no_more_streams();
   settle_soon();
 }
 

@@ -125,6 +125,7 @@ class Http2Connection final : public Connection,
   void count_buffered();
   void hold_output();
   void write_frames();
+  void take_no_more_streams();
   void say_farewell(Http2Error error, ByteView reason);
   void linger();
   // Why the client is too slow, or empty.
@@ -143,6 +144,7 @@ class Http2Connection final : public Connection,
   mutable std::pair<StreamId, Exchange*> last_found_;
   std::vector<StreamId> changed_;  // Requests that settle() has yet to look at.
   size_t unanswered_ = 0;
+  size_t cancelled_ = 0;  // Of those.
   size_t request_bytes_ = 0;
   size_t reply_bytes_ = 0;
   size_t buffered_ = 0;  // As last told to the owner.

@@ -263,10 +263,33 @@ TEST_F(Http2Test, ARequestThatWasResetCountsUntilItIsAnswered) {
   ASSERT_TRUE(await_unanswered(2));
   peer.stream->write(cancel(1) + cancel(3) + get(5, "/now"));
   EXPECT_EQ(await_frame(peer, Frame::kReset, 5).error(), Http2Error::kRefusedStream);
+  EXPECT_EQ(arrivals.size(), 2u);
+}
+
+TEST_F(Http2Test, ARequestThatWasResetFreesItsPlaceOnceItIsAnswered) {
+  serve({.pipeline = 2});
+  RawPeer& peer = raw(get(1, "/later"));
+  ASSERT_TRUE(await_unanswered(1));
+  peer.stream->write(cancel(1));
+  ASSERT_TRUE(eventually([&] { return unanswered[0].has_ended(); }));
   unanswered[0].send({200});
+  peer.stream->write(get(3, "/later") + get(5, "/now"));
+  await_frame(peer, Frame::kData, 5);
   peer.stream->write(get(7, "/now"));
   await_frame(peer, Frame::kData, 7);
-  EXPECT_EQ(arrivals.size(), 3u);
+}
+
+TEST_F(Http2Test, AClientWhoseCancelledRequestsFillItsConnectionIsSentToANewOneAndLosesNoAnswer) {
+  serve({.pipeline = 3});
+  RawPeer& peer = raw(get(1, "/later") + get(3, "/later") + begin_post(5));
+  ASSERT_TRUE(await_unanswered(2));
+  peer.stream->write(cancel(3));
+  EXPECT_EQ(await_frame(peer, Frame::kGoAway).error(), Http2Error::kNone);
+  peer.stream->write(Frame{Frame::kData, Frame::kEndStream, 5, "rest"}.print());
+  EXPECT_THAT(await_frame(peer, Frame::kData, 5).payload, HasSubstr("rest"));
+  unanswered[0].send({200});
+  await_frame(peer, Frame::kHeaders, 1);
+  EXPECT_TRUE(eventually([&] { return peer.closed; }));
 }
 
 TEST_F(Http2Test, NoRequestThatWasHandledIsDisownedAfterManyResets) {
