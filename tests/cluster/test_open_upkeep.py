@@ -3,16 +3,23 @@
 import os
 import ssl
 
-from harness import fresh_key, request, tercet, wait_until
+from harness import Cluster, fresh_key, request, tercet, wait_until
 from open_bugs import demand, open_bug
+from partner_servers import openssl
 from shops import ShopTest
 from sites import SiteTest
 
 
 class Rotations(ShopTest):
     @open_bug
-    def test_a_client_that_trusts_the_default_certificate_outlasts_a_new_authority(self):
-        cluster = self.start(hosts=3, client_tls=True)
+    def test_a_client_outlasts_the_replacement_of_an_authority_that_may_certify_no_other(self):
+        folder = Cluster.make_folder()
+        (folder / "credentials").mkdir(mode=0o700)
+        # As release 0.3.0 made it.
+        openssl(folder / "credentials", "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=authority "
+                "-keyout ca.key -out ca.crt -config /dev/null -addext basicConstraints=critical,CA:TRUE,pathlen:0 "
+                "-addext keyUsage=critical,keyCertSign -addext subjectKeyIdentifier=hash")
+        cluster = self.start(folder=folder, hosts=3, client_tls=True)
         url = cluster.deploy("shop") + "/total"
         trust = ssl.create_default_context(cafile=cluster.folder / "credentials/ca.crt")
         self.assertEqual(request("GET", url, tls=trust).status, 200)

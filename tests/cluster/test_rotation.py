@@ -225,6 +225,30 @@ class AdminPorts(RotationTest):
         cluster.run("backup", "shop", cluster.folder / "shop.backup")
 
 
+class Clients(RotationTest):
+    def test_one_that_trusts_the_default_certificate_outlasts_a_new_authority(self):
+        cluster = self.start(hosts=3, gateways=1, archivers=0, client_tls=True)
+        authority = cluster.folder / "credentials/ca.crt"
+
+        def shown_to(trust, gateway):
+            place = urllib.parse.urlsplit(cluster.nodes[gateway]["url"])
+            with trust.wrap_socket(socket.create_connection((place.hostname, place.port), PATIENCE),
+                                   server_hostname=place.hostname) as link:
+                return link.getpeercert()["issuer"]
+
+        for gateways in (2, 3):
+            former = ssl.create_default_context(cafile=authority)
+            former.verify_flags |= ssl.VERIFY_X509_STRICT
+            issuer = shown_to(former, "g1")
+            self.rotate("authority")
+            cluster.up(gateways=gateways)
+            wait_until("g1 shows a new certificate", lambda former=former, issuer=issuer: shown_to(former, "g1") != issuer)
+            for gateway in cluster.ids("g"):
+                wait_until(f"{gateway} does too", lambda former=former, gateway=gateway:
+                           shown_to(former, gateway) == shown_to(former, "g1"))
+                shown_to(ssl.create_default_context(cafile=authority), gateway)
+
+
 class Revocation(RotationTest):
     def test_a_revoked_host_loses_its_links_and_stays_out_across_restarts_and_a_new_leader(self):
         cluster = self.start(hosts=5, controllers=2)

@@ -57,8 +57,9 @@ using net::set_subject;
 // Signs it itself if there is no issuer.
 template <class Subject>
 Result<Identity> create(const Subject& subject, const std::vector<CertificateExtension>& extensions,
-                        const Identity* issuer, int days = kValidDays) {
-  Identity made{Key(EVP_EC_gen("P-256")), Certificate(X509_new())};
+                        const Identity* issuer, int days = kValidDays,
+                        Key key = Key(EVP_EC_gen("P-256"))) {
+  Identity made{std::move(key), Certificate(X509_new())};
   if (!issuer) issuer = &made;
   X509* certificate = made.certificate.get();
   // It is valid from yesterday, for machines whose clocks are behind.
@@ -81,12 +82,14 @@ ByteView contents(const Bio& memory) {
   return {start, static_cast<size_t>(size)};
 }
 
-Result<> save(const Identity& identity, const TlsFiles& files) {
+// `endorsement` may be null.
+Result<> save(const Identity& identity, const TlsFiles& files, const X509* endorsement = nullptr) {
   const Bio key(BIO_new(BIO_s_secmem()));
   const Bio certificate(BIO_new(BIO_s_mem()));
   if (!PEM_write_bio_PrivateKey(key.get(), identity.key.get(), nullptr, nullptr, 0, nullptr,
                                 nullptr) ||
-      !PEM_write_bio_X509(certificate.get(), identity.certificate.get())) {
+      !PEM_write_bio_X509(certificate.get(), identity.certificate.get()) ||
+      (endorsement && !PEM_write_bio_X509(certificate.get(), endorsement))) {
     return fail("cannot encode {}: {}", files.certificate.string(), take_openssl_error());
   }
   TERCET_TRY(write_private_file(files.key, Bytes(contents(key)) + Bytes(contents(certificate))));
@@ -106,6 +109,24 @@ Result<Identity> load(const TlsFiles& written) {
               take_openssl_error());
 }
 
+// Only gateways have clients. An endorsement of another authority than the signer is left out.
+Result<> save_issued(const Identity& made, const std::filesystem::path& folder,
+                     const Identity& authority, const TlsFiles& into) {
+  const std::optional<NodeIdentity> node = identity_in(made.certificate.get());
+  if (!node || node->role != Role::kGateway) return save(made, into);
+  const auto endorsement = read_certificates(endorsement_in(folder));
+  const bool fits = endorsement && EVP_PKEY_eq(X509_get0_pubkey(endorsement->front().get()),
+                                               authority.key.get()) == 1;
+  return save(made, into, fits ? endorsement->front().get() : nullptr);
+}
+
+// `below` is how many authorities may stand between it and a holder.
+std::vector<CertificateExtension> extensions_of_authority(int below) {
+  return {{NID_basic_constraints, fmt::format("critical,CA:TRUE,pathlen:{}", below)},
+          {NID_key_usage, "critical,keyCertSign"},
+          {NID_subject_key_identifier, "hash"}};
+}
+
 Result<Identity> authority_in(const std::filesystem::path& folder) {
   const TlsFiles files = certificate_files(folder, kAuthorityName);
   if (std::error_code ignored; std::filesystem::exists(files.certificate, ignored)) {
@@ -114,11 +135,7 @@ Result<Identity> authority_in(const std::filesystem::path& folder) {
   // A server tells which authorities it trusts only by their names, so no two have the same.
   Bytes mark(4, '\0');
   RAND_bytes(reinterpret_cast<uint8_t*>(mark.data()), std::ssize(mark));
-  Result<Identity> made = create("authority " + to_hex(mark),
-                                 {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-                                  {NID_key_usage, "critical,keyCertSign"},
-                                  {NID_subject_key_identifier, "hash"}},
-                                 nullptr);
+  Result<Identity> made = create("authority " + to_hex(mark), extensions_of_authority(1), nullptr);
   TERCET_TRY(made);
   TERCET_TRY(make_private_folder(folder));
   TERCET_TRY(save(*made, files));
@@ -152,7 +169,7 @@ Result<> issue(const std::filesystem::path& folder, const Subject& subject, cons
   extensions.push_back({NID_ext_key_usage, uses});
   if (!hosts.empty()) extensions.push_back({NID_subject_alt_name, alternative_names(hosts)});
   return create(subject, extensions, &*authority).and_then([&](const Identity& made) {
-    return save(made, into);
+    return save_issued(made, folder, *authority, into);
   });
 }
 
@@ -188,11 +205,32 @@ Result<> certify_again(const std::filesystem::path& folder, const TlsFiles& file
   const Result<Identity> authority = load(certificate_files(folder, kAuthorityName));
   TERCET_TRY(authority);
   return create(former->front().get(), extensions_of_holder(), &*authority, days)
-      .and_then([&](const Identity& made) { return save(made, files); });
+      .and_then([&](const Identity& made) { return save_issued(made, folder, *authority, files); });
 }
 
 Result<> make_authority(const std::filesystem::path& folder) {
   return authority_in(folder).map([](const Identity&) {});
+}
+
+Result<> endorse_authority(const std::filesystem::path& former, const std::filesystem::path& next) {
+  const Result<Identity> issuer = load(certificate_files(former, kAuthorityName));
+  // An authority whose key is lost can still be replaced.
+  if (!issuer || X509_get_pathlen(issuer->certificate.get()) == 0) return {};
+  Result<Identity> subject = load(certificate_files(next, kAuthorityName));
+  TERCET_TRY(subject);
+  std::vector<CertificateExtension> extensions = extensions_of_authority(0);
+  extensions.push_back({NID_authority_key_identifier, "keyid"});
+  const Result<Identity> made =
+      create(subject->certificate.get(), extensions, &*issuer, kValidDays, std::move(subject->key));
+  TERCET_TRY(made);
+  const Bio text(BIO_new(BIO_s_mem()));
+  if (!PEM_write_bio_X509(text.get(), made->certificate.get()))
+    return fail("cannot encode a certificate: {}", take_openssl_error());
+  return write_private_file(endorsement_in(next), contents(text));
+}
+
+std::filesystem::path endorsement_in(const std::filesystem::path& folder) {
+  return folder / "ca-endorsement.pem";
 }
 
 Result<NodeIdentity> read_identity(const std::filesystem::path& certificate) {

@@ -26,6 +26,11 @@ Result<> certify_node(const std::filesystem::path& folder, const NodeIdentity& n
 Result<> certify_again(const std::filesystem::path& folder, const TlsFiles& files, int days);
 // Writes ca.crt and ca.key in `folder`, unless they are there.
 Result<> make_authority(const std::filesystem::path& folder);
+// Has the authority in `former` certify the one in `next`, and writes that to endorsement_in(next).
+// Gateways show it behind their own certificates, so that a client which trusts only the former
+// still accepts them. Nothing is written if the former can certify no authority, as those of 0.3.0.
+Result<> endorse_authority(const std::filesystem::path& former, const std::filesystem::path& next);
+std::filesystem::path endorsement_in(const std::filesystem::path& folder);
 Result<NodeIdentity> read_identity(const std::filesystem::path& certificate);
 
 // Where issue_certificate() puts them.

@@ -176,7 +176,9 @@ class Rotator {
     return fmt::format(
         "{} Copies of {} are out of date, and so is what `tercet prometheus` wrote.{}", what,
         cluster_file().string(),
-        options_.subject == rotation::kAuthority ? " So is any client's copy of ca.crt." : "");
+        options_.subject == rotation::kAuthority
+            ? " So is any client's copy of ca.crt, which still trusts the former keys."
+            : "");
   }
 
   const RotateArguments& options_;

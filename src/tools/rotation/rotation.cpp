@@ -71,7 +71,10 @@ Result<> Rotation::draw_next() {
   TERCET_TRY(make_private_folder(folder()));
   if (state_.subject == kCertificates) return {};
   const bool of_token = state_.subject == kToken;
-  if (!of_token) TERCET_TRY(net::make_authority(folder()));
+  if (!of_token) {
+    TERCET_TRY(net::make_authority(folder()));
+    TERCET_TRY(net::endorse_authority(credentials_.folder, folder()));
+  }
   const Result<std::string> former =
       of_token ? credentials_.operator_token() : read_file(credentials_.authority());
   TERCET_TRY(former);
@@ -95,6 +98,8 @@ Result<> Rotation::change_authority() const {
   const Result<Bytes> key = read_file(authority_in(folder()).key);
   TERCET_TRY(key);
   TERCET_TRY(write_private_file(authority_in(credentials_.folder).key, *key));
+  if (const Result<Bytes> endorsement = read_file(net::endorsement_in(folder())))
+    TERCET_TRY(write_private_file(net::endorsement_in(credentials_.folder), *endorsement));
   return certify_all();
 }
 
