@@ -3,8 +3,9 @@
 import shutil
 import signal
 
-from harness import wait_until
+from harness import TERCET, wait_until
 from shops import Shoppers, ShopTest
+from sites import SiteTest
 from test_rolling_upgrade import LAST_RELEASE, NEWEST_FORMAT
 from tills import TillTest
 
@@ -50,6 +51,25 @@ class LostSites(ShopTest):
             self.restart("c1", "g1", *self.cluster.ids("h"), *self.cluster.ids("a"))
             wait_until("the format has risen", lambda: self.cluster.guest("shop")["format"] == NEWEST_FORMAT)
         self.lose_site_after(roll)
+
+
+class Refills(SiteTest):
+    def test_a_roll_does_not_wait_for_an_old_archiver_that_a_newer_will_not_refill(self):
+        """Only the real 0.3.0 waits for that."""
+        cluster = self.start(nodes_build=LAST_RELEASE, hosts=3, archivers=3, machines=3)
+        for node in ("c1", "a1"):
+            self.programs[node] = TERCET
+            self.launch(node)
+        self.end("a3")
+        cluster.deploy("till")
+        self.pay()
+        cluster.run("stop", "till", "--yes")
+        self.launch("a3")
+        for archiver in ("a3", "a2"):
+            self.assertRefused(cluster.run("roll", "--machine=m2", "--no-drain", "--run=false", "--patience=60s", check=False),
+                               "`false` failed")
+            self.programs[archiver] = TERCET
+            self.launch(archiver)
 
 
 class ShortRestores(TillTest):

@@ -17,6 +17,13 @@
 namespace tercet::fleet {
 namespace {
 
+// Only its upgrade ends the wait of an archiver whose peer has a later release.
+bool can_be_refilled(const api::ArchiverView& archiver, const api::ClusterView& status) {
+  return std::ranges::none_of(status.archivers, [&](const api::ArchiverView& peer) {
+    return peer.set == archiver.set && peer.newest_format > archiver.newest_format;
+  });
+}
+
 // Fails, with the reason, unless the cluster could lose any one machine.
 Result<> check_whole(const client::Cluster& cluster) {
   const Result<api::ClusterView> status = cluster.status();
@@ -36,7 +43,7 @@ Result<> check_whole(const client::Cluster& cluster) {
   }
   for (const api::ArchiverView& archiver : status->archivers) {
     if (!archiver.counts) return fail("{}", advise_on_restarted(*status, archiver));
-    if (archiver.refilling)
+    if (archiver.refilling && can_be_refilled(archiver, *status))
       return fail("the archiver {} has yet to fetch its set's stopped guests", archiver.id);
   }
   const auto faults = find_etcd_faults(cluster);
