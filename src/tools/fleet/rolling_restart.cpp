@@ -17,6 +17,13 @@
 namespace tercet::fleet {
 namespace {
 
+// Only its upgrade ends the wait of an archiver whose peer has a later release.
+bool can_be_refilled(const api::ArchiverView& archiver, const api::ClusterView& status) {
+  return std::ranges::none_of(status.archivers, [&](const api::ArchiverView& peer) {
+    return peer.set == archiver.set && peer.newest_format > archiver.newest_format;
+  });
+}
+
 // Fails, with the reason, unless the cluster could lose any one machine.
 Result<> check_whole(const client::Cluster& cluster) {
   const Result<api::ClusterView> status = cluster.status();
@@ -36,7 +43,7 @@ Result<> check_whole(const client::Cluster& cluster) {
   }
   for (const api::ArchiverView& archiver : status->archivers) {
     if (!archiver.counts) return fail("{}", advise_on_restarted(*status, archiver));
-    if (archiver.refilling)
+    if (archiver.refilling && can_be_refilled(archiver, *status))
       return fail("the archiver {} has yet to fetch its set's stopped guests", archiver.id);
   }
   const auto faults = find_etcd_faults(cluster);
@@ -128,7 +135,25 @@ class MachineRestart {
     const std::string command = absl::StrReplaceAll(plan_.command, {{"{machine}", machine_}});
     if (std::system(command.c_str()) != 0) return fail("`{}` failed", command);
     TERCET_TRY(await([&] { return check_restarted(*before); }));
-    return await([this] { return set_draining(cluster_, to_drain_, false); });
+    return await([this] { return undo_drains(); });
+  }
+
+  // The operator may have drained a host meanwhile. The leader checks that too, unless it is of the
+  // last release, which would refuse the query.
+  Result<> undo_drains() const {
+    const Result<api::ClusterView> status = cluster_.status();
+    TERCET_TRY(status);
+    api::ApiVerb<api::NoBody> undrain = api::verbs::kUndrain;
+    const std::string pattern = fmt::format("{}{}", undrain.pattern, api::verbs::kOnlyRolls);
+    const auto is_old_leader = [](const api::ControllerView& controller) {
+      return controller.leader && controller.newest_format < number_of(Format::kSixth);
+    };
+    if (std::ranges::none_of(status->controllers, is_old_leader)) undrain.pattern = pattern.c_str();
+    for (const api::HostView& host : status->hosts) {
+      if (host.drained_by_roll && std::ranges::count(to_drain_, host.id) > 0)
+        TERCET_TRY(cluster_.call(undrain, host.id));
+    }
+    return {};
   }
 
   const client::Cluster& cluster_;
