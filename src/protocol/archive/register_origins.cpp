@@ -12,7 +12,7 @@ namespace {
 
 // An origin that says how much of something a register has. It is printed as
 // "KIND SOURCE TERM REVISION RANDOM".
-struct Extent {
+struct OriginExtent {
   std::string source;
   RegisterMark mark;
 };
@@ -20,15 +20,15 @@ struct Extent {
 constexpr std::string_view kCut = "cut";
 constexpr std::string_view kFormerSite = "site";
 
-std::string print_extent(std::string_view kind, const Extent& extent, ByteView random) {
+std::string print_extent(std::string_view kind, const OriginExtent& extent, ByteView random) {
   return fmt::format("{} {} {} {} {}", kind, extent.source, extent.mark.term, extent.mark.revision,
                      to_hex(random));
 }
 
-std::optional<Extent> parse_extent(std::string_view kind, const std::string& origin) {
+std::optional<OriginExtent> parse_extent(std::string_view kind, const std::string& origin) {
   std::istringstream words(origin);
   std::string first;
-  Extent extent;
+  OriginExtent extent;
   words >> first >> extent.source >> extent.mark.term >> extent.mark.revision;
   return words && first == kind ? std::optional(std::move(extent)) : std::nullopt;
 }
@@ -47,7 +47,7 @@ bool goes_past_cut(const RegisterCopy& copy, const RegisterCopy& other) {
   const std::string line = source_name(copy.origins.back());
   bool is_past = false;
   for (const std::string& origin : other.origins) {
-    const std::optional<Extent> cut = parse_extent(kCut, origin);
+    const std::optional<OriginExtent> cut = parse_extent(kCut, origin);
     if (!cut || cut->source != line || has_origin(copy, origin)) continue;
     if (copy.mark <= cut->mark) return false;
     is_past = true;
@@ -79,7 +79,7 @@ bool covers_site(const std::vector<std::string>& origins, const std::string& sit
   return std::ranges::any_of(origins, [&](const std::string& origin) {
     // A register's first origin names the site from whose etcd it was made.
     if (origin.starts_with(site + "/")) return true;
-    const std::optional<Extent> read = parse_extent(kFormerSite, origin);
+    const std::optional<OriginExtent> read = parse_extent(kFormerSite, origin);
     return read && read->source == site && read->mark.revision >= revision;
   });
 }
