@@ -150,6 +150,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [A directory for gateways](a-directory-for-gateways.md): each follows only its own guests' records.
 - [A lost zone at full size](a-lost-zone-at-full-size.md): 12 s, where the aim is 5.
 - [Larger transactions](larger-transactions.md): a lost zone's repairs in fewer commits, over gRPC.
+- [A silent name server](a-silent-name-server.md): how one resolver keeps the last address and asks the next server.
 
 ## Cost and scale
 
@@ -263,6 +264,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [A quiet guest on a starved gateway](a-quiet-guest-on-a-starved-gateway.md): where it waits.
 - [An upgrade changes no token](an-upgrade-changes-no-token.md)
 - [Turns for strangers' work](turns-for-strangers-work.md): why handshakes, unpacking and reports have their own threads, which serve tenants and origins in turn.
+- [Who vouches for etcd, and when a withdrawal is done](who-vouches-for-etcd.md): why a gateway waits for a leader's word before it refuses a caller for good.
 
 ## Knowing that it works
 
