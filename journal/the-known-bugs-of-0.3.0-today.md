@@ -83,7 +83,7 @@ This is mostly a reading. None of the tests that are named was run for it, and m
 | U14 | Six merchants stall after 1.2 MB of their answers to webhooks. The bank approves at once with as large an answer, in a call with a timeout of 3 s. | Neither the result nor the timeout came. The guest's own timer gave the charge up after 6 s. | If they stall after 2 kB, the approval comes in 0.4 s. So it does beside 50 merchants if all answers have about 20 kB. |
 | U22 | A guest stores a timer of an hour. Its three hosts and its gateway restart with calendars that are two days ahead. | The timer fired after a second, though timers are promised never to be early. | With true calendars it does not fire. |
 
-No fix was built for any of them. Each has since been given a test that is expected to fail, and a page on what a fix would need: [U5](bugs/restart-on-crash-lets-an-upgrade-empty-a-ledger.md), [U14](bugs/stalled-origins-hold-back-a-large-result.md) and [U22](bugs/wrong-calendars-at-a-restart-fire-timers-early.md). The counts are from before that.
+No fix was built for any of them. Each has since been given a test that is expected to fail, and a page on what a fix would need: [U5](bugs/restart-on-crash-lets-an-upgrade-empty-a-ledger.md), [U14](bugs/stalled-origins-hold-back-a-large-result.md) and [U22](bugs/wrong-calendars-at-a-restart-fire-timers-early.md). U14 has since been fixed. The counts are from before that.
 
 ## Security
 

@@ -9,7 +9,8 @@ namespace tercet::gateway {
 
 size_t ResponseRoom::room_of(uint64_t call) const {
   const auto found = unfinished_.find(call);
-  return found != unfinished_.end() && found->second.held ? found->second.held->bytes : 0;
+  if (found == unfinished_.end() || !found->second.held) return 0;
+  return found->second.abandoned_at.value_or(found->second.held->bytes);
 }
 
 void ResponseRoom::await(uint64_t call, const std::string& origin, size_t bytes, Task read_on) {
@@ -28,6 +29,25 @@ bool ResponseRoom::is_crowded_out(uint64_t call) const {
   if (found == unfinished_.end() || !found->second.awaited) return false;
   const Step& step = *found->second.awaited;
   return step.reading > 0 && step.shares.at(found->second.origin).reading == 0;
+}
+
+bool ResponseRoom::is_crowded(const Step& step) const {
+  const auto has_no_place = [](const auto& share) { return share.second.reading == 0; };
+  return !is_full() && step.reading > 0 && std::ranges::any_of(step.shares, has_no_place);
+}
+
+bool ResponseRoom::is_crowded() const {
+  return std::ranges::any_of(steps_, [this](const Step& step) { return is_crowded(step); });
+}
+
+bool ResponseRoom::is_in_the_way(uint64_t call) const {
+  const auto found = unfinished_.find(call);
+  return found != unfinished_.end() && found->second.held && is_crowded(*found->second.held);
+}
+
+void ResponseRoom::note_abandoned(uint64_t call, size_t bytes) {
+  if (const auto found = unfinished_.find(call); found != unfinished_.end())
+    found->second.abandoned_at = bytes;
 }
 
 void ResponseRoom::leave(uint64_t call, Unfinished& response) {

@@ -6,10 +6,12 @@
 //
 // A server may stall amid a response, and must not keep the others' from being read. So a response
 // gets room in steps, each only once it has filled the last, and no origin gets all of any step.
+// If many origins stall, they must give way: see front/response_pace.h.
 #pragma once
 
 #include <array>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -31,6 +33,12 @@ class ResponseRoom {
   void await(uint64_t call, const std::string& origin, size_t bytes, Task read_on);
   // Whether it waits though its origin has no place, since other origins have taken all.
   bool is_crowded_out(uint64_t call) const;
+  // Whether any response is, though there would be room if others gave their places up.
+  bool is_crowded() const;
+  // Whether it has a place that such a response waits for.
+  bool is_in_the_way(uint64_t call) const;
+  // Its response is given up after so many bytes.
+  void note_abandoned(uint64_t call, size_t bytes);
   // The call has ended, and its result takes so many bytes until release().
   void occupy(uint64_t call, size_t bytes);
   // Does nothing if the call's result takes no room.
@@ -63,9 +71,11 @@ class ResponseRoom {
     std::string origin;
     Step* held = nullptr;
     Step* awaited = nullptr;
+    std::optional<size_t> abandoned_at;
   };
 
   void leave(uint64_t call, Unfinished& response);
+  bool is_crowded(const Step& step) const;
   size_t places_in(const Step& step) const;
   bool admit_one(Step& step);
   void admit();

@@ -30,6 +30,11 @@ bool has_untrusted_url(const Request& call, const AllowedOrigins& origins) {
 
 }  // namespace
 
+bool is_marked_as_webhook(const Request& call) {
+  return call.headers.ends_with(
+      fmt::format("{}: {}\r\n", kUntrustedUrlHeader, kUntrustedIfAnyClass));
+}
+
 Result<CallTarget> target_of(const GuestSpec& spec, const AllowedOrigins& origins,
                              const Request& call, std::optional<VirtualTime> inherited) {
   const bool printable =

@@ -20,6 +20,9 @@ struct CallTarget {
   CallTransport::Path path;            // Its views are into the spec.
 };
 
+// Whether its replicas have marked it as a webhook, which they do from format 6 on.
+bool is_marked_as_webhook(const Request& call);
+
 // `origins` are those of `spec`, and `inherited` is as in a CallHandler.
 Result<CallTarget> target_of(const GuestSpec& spec, const AllowedOrigins& origins,
                              const Request& call, std::optional<VirtualTime> inherited = {});

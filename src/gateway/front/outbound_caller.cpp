@@ -13,6 +13,7 @@
 #include "gateway/front/call_history.h"
 #include "gateway/front/call_repeats.h"
 #include "gateway/front/call_target.h"
+#include "gateway/front/response_pace.h"
 #include "gateway/front/result_headers.h"
 #include "platform/http/headers.h"
 #include "platform/partners/content_coding.h"
@@ -75,6 +76,7 @@ class OutboundCaller::PlacedCall {
         handler_(std::move(handler)),
         timeout_(std::clamp<Duration>(call.timeout - handler_.time_used, 0ns, kLongestTimeout)),
         has_own_key_(has_own_key(call.request)),
+        is_webhook_(call.is_webhook && is_marked_as_webhook(call.request)),
         repeat_window_(
             repeat_window(spec, origins, call.request, handler_.inherited.value_or(kNever))) {}
 
@@ -256,13 +258,29 @@ class OutboundCaller::PlacedCall {
     }
     ++sendings_;
     has_room_ = false;
+    pace_ = {};
+    due_ = timeout_;
     if (handler_.record) handler_.record->on_sending(id_);
     using enum http::Client::Reuse;
     send_(
         request_, time_left(), [this](const auto& response) { take_response(response); },
         [this](size_t bytes, Task read_on) { ask_for_room(bytes, std::move(read_on)); },
         request_.method == "GET" && sendings_ == 1 ? kAnyConnection : kCautious,
-        [this] { return take_time_stuck(); });
+        [this](size_t bytes) { return look_at_response(bytes); });
+  }
+
+  // How long until the next look, or zero to give it up.
+  Duration look_at_response(size_t bytes) {
+    const Duration age = elapsed();
+    if (age >= due_) due_ = age + take_time_stuck();
+    if (!stuck_before_) return due_ - age;
+    gateway::ResponseRoom& room = handler_.record->room();
+    const bool has_stalled = pace_.has_stalled(bytes, clock_.now());
+    has_given_way_ =
+        is_webhook_ ? room.is_crowded() : has_stalled && room.is_in_the_way(id_.number);
+    if (!has_given_way_ && age < due_) return std::min(due_ - age, ResponsePace::kBetweenLooks);
+    room.note_abandoned(id_.number, bytes);
+    return 0ns;
   }
 
   // A response may have lain unread because its guest took no results, or because other origins had
@@ -287,7 +305,9 @@ class OutboundCaller::PlacedCall {
     if (!handler_.on_large) return read_on();
     if (!handler_.record) return handler_.on_large(bytes, std::move(read_on));
     if (!stuck_before_) stuck_before_ = handler_.record->room().time_stuck();
+    pace_.pause();
     handler_.on_large(bytes, lifetime_.guard([this, read_on = std::move(read_on)] {
+      pace_.resume();
       follow_crowding();
       read_on();
     }));
@@ -303,6 +323,8 @@ class OutboundCaller::PlacedCall {
       // At once the first time, but a server that drops every request must not be flooded.
       return std::exchange(is_repeat_, true) ? repeat_later(0ns) : send_in_turn();
     }
+    if (has_given_way_)
+      return end({0, response->headers, "its response was slow, and others waited for room"});
     if (response->status == 0) return end(*response);
     const RepeatVerdict verdict =
         is_repeat_ ? judge_repeat(request_.method, *response) : RepeatVerdict::kOutcome;
@@ -419,6 +441,7 @@ class OutboundCaller::PlacedCall {
   const gateway::CallHandler handler_;
   const Duration timeout_;
   const bool has_own_key_;
+  const bool is_webhook_;  // Not a stored call, so nobody reads its body.
   const Duration repeat_window_;
   std::list<PlacedCall>::iterator place_;
   CallTransport::Send send_;
@@ -438,6 +461,9 @@ class OutboundCaller::PlacedCall {
   bool keeps_turn_ = false;               // Though that response has come.
   uint16_t refusal_ = 0;                  // The status that the last repeat got.
   std::optional<Duration> stuck_before_;  // ResponseRoom::time_stuck(), once it has asked for room.
+  ResponsePace pace_;
+  Duration due_{};  // Its timeout, as it has been put off for this sending.
+  bool has_given_way_ = false;
   std::optional<RealTime> crowded_out_since_;
   Duration time_crowded_out_{};  // That has yet to be added to its timeout.
   Duration pause_ = kFirstPause;

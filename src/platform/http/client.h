@@ -79,8 +79,9 @@ class Client {
   // What OnLarge asks for once a response has passed `room`, and the room that it has after that.
   static std::pair<size_t, size_t> next_room(size_t room);
 
-  // Asked when a response that has begun is about to time out: how much longer it may take.
-  using MoreTime = std::function<Duration()>;
+  // Asked when a response that has begun is about to time out, and once it proves large: how much
+  // longer it may take, before this is asked again. So many `bytes` of it have come.
+  using MoreTime = std::function<Duration(size_t bytes)>;
 
   // The error if a connection that had served before ended with no byte of the response. Most
   // likely the server closed it just as the request left, but it may also have acted.

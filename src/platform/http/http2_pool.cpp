@@ -133,7 +133,9 @@ class Http2Pool::Channel final : private net::Stream::Reader, private Http2Sessi
     while (!deadlines_.empty() && deadlines_.begin()->first <= judged_) {
       const StreamId stream = deadlines_.begin()->second;
       Call& call = *calls_.at(stream);
-      if (const Duration more = call.sending.has_head && call.more_time ? call.more_time() : 0ns;
+      if (const Duration more = call.sending.has_head && call.more_time
+                                    ? call.more_time(call.sending.response.body.size())
+                                    : 0ns;
           more > 0ns) {
         deadlines_.erase(deadlines_.begin());
         deadlines_.emplace(call.deadline = pool_.now() + more, stream);
@@ -215,6 +217,11 @@ class Http2Pool::Channel final : private net::Stream::Reader, private Http2Sessi
     if (!call || call->sending.response.body.size() <= call->sending.room) return;
     const auto [wanted, room] = Client::next_room(call->sending.room);
     call->sending.room = room;
+    if (call->more_time) {
+      deadlines_.erase({call->deadline, stream});
+      deadlines_.emplace(call->deadline = std::min(call->deadline, pool_.now()), stream);
+      set_timer(deadlines_.begin()->first);
+    }
     const Task read_on = lifetime_.guard([this, stream, end = std::min(room, pool_.options_.body)] {
       const Call* const open = find(stream);
       if (!open) return;

@@ -1,7 +1,6 @@
 #include "gateway/core/outbound_calls.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "common/base/codec.h"
 #include "common/exchange/unsent_call.h"
@@ -198,15 +197,12 @@ TEST_F(OutboundCallsTest, ResponsesThatStallAtOneOriginKeepNoOthersFromBeingRead
 }
 
 // An open bug, so the promise is expected to fail. This test fails once the bug is gone.
-TEST(ResponseRoom, OpenBugReadsALargeResponseThoughSixOtherOriginsStall) {
-  ResponseRoom room;
-  for (uint64_t call = 1; call <= 6; ++call)
-    room.await(call, "merchant" + std::to_string(call), kMaxLargeBody, [] {});
-  bool is_read = false;
-  room.await(7, "bank", kMaxLargeBody, [&] { is_read = true; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_read), "is_read");
-  room.occupy(1, 0);
-  EXPECT_TRUE(is_read);
+TEST_F(OutboundCallsTest, AResponseThatWasGivenUpUsesTheAllowanceOnlyForWhatWasRead) {
+  place(1);
+  on_large[1](kMaxLargeBody, [] {});
+  calls->record()->room().note_abandoned(1, kMaxBody + 1);
+  under_way[1]({.body = "given up"});
+  EXPECT_EQ(calls->take_results(tick).count, 1u);
 }
 
 TEST_F(OutboundCallsTest, AResultThatTheNextGatewayHasTakenLeavesItsRoom) {
