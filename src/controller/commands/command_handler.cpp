@@ -149,11 +149,11 @@ void CommandHandler::drain(const HostId& host, bool draining, Done<> done, const
   if (!parts_.state.hosts().contains(host)) {
     return done(refuse(Kind::kNotFound, "there is no host {}: see `tercet status`", host));
   }
-  // The operator may take over a roll's drain, but no roll the operator's.
-  if (draining && parts_.state.is_draining(host) &&
-      (by_roll || !parts_.state.is_drained_by_roll(host)))
+  // The operator may take over a roll's drain, but no roll takes over or undoes the operator's.
+  const bool is_rolls = parts_.state.is_drained_by_roll(host);
+  if (draining ? parts_.state.is_draining(host) && (by_roll || !is_rolls) : by_roll && !is_rolls)
     return parts_.chain.when_committed(std::move(done));
-  parts_.state.set_draining(host, draining, parts_.health.is_up(host), by_roll);
+  parts_.state.set_draining(host, draining, parts_.health.is_up(host), draining && by_roll);
   parts_.actions.note(by,
                       {.verb = "drain", .subject = host.value, .detail = draining ? "" : "undone"});
   parts_.seats.review(parts_.state.fleet().guests_on(host));
@@ -276,7 +276,11 @@ void CommandHandler::set_caller_token(const std::string& name, const TokenChange
   if (change.kind == TokenChange::Kind::kFormer)
     note_former_token(record.spec, change.hash, assignment.known_tokens);
   parts_.state.revise(record, assignment, change.text);
-  note({"caller-token", name, guest->tenant(), change.describe()}, std::move(done), by);
+  const auto await_gateways = [this, id = guest->id(), version = guest->assignment().version,
+                               done = std::move(done)](const Outcome<>& committed) {
+    committed ? parts_.token_waiters.add(id, version, done) : done(committed);
+  };
+  note({"caller-token", name, guest->tenant(), change.describe()}, await_gateways, by);
 }
 
 void CommandHandler::revoke(const std::string& node, Done<> done, const Actor& by, bool is_forced) {

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "cluster/api/tokens.h"
+#include "cluster/api/verbs.h"
 #include "cluster/membership/uplink.h"
 #include "cluster/records/keys.h"
 #include "node/core/credentials.h"
@@ -258,6 +259,11 @@ Result<> Node::serve(NodeRole& role) {
     log_.info("stopping");
     role.leave([this] { loop_.stop(); });
   });
+  // By default it would end the node with no handover, and systemd would take that for a clean
+  // exit.
+  loop_.on_signals({SIGHUP}, [this] {
+    log_.info("ignoring SIGHUP: new credentials are taken up without it, and SIGTERM stops a node");
+  });
   log_.info(fmt::format("started, with its admin port at {}", admin_url_));
   loop_.run(pins_ ? net::EventLoop::Pinning::kWhileHarmless : net::EventLoop::Pinning::kNever);
   if (outcome_) log_.info("stopped");
@@ -274,6 +280,7 @@ void Node::add_routes(NodeRole& role) {
   router_->add(
       "GET", "/health",
       [&](const Exchange& exchange) {
+        if (is_leaving_) return exchange.refuse_for_now(api::kNodeIsStopping);
         if (role.ready()) return exchange.reply_bytes("text/plain", "ready\n");
         exchange.refuse_for_now("it is waiting for etcd or for a leading controller");
       },
@@ -300,6 +307,12 @@ void Node::add_routes(NodeRole& role) {
       Audience::kViewersToo);
   router_->add("GET", "/v1/credentials",
                [&](const Exchange& exchange) { exchange.reply(credentials_view()); });
+  router_->add("GET", "/v1/credentials/revoked/*", [&](const Exchange& exchange) {
+    if (revoked_->get(cluster::keys::kRevoked + std::string(exchange.name)).value)
+      return exchange.reply_done();
+    revoked_->refresh();  // The asker may know better, and a watch can stall without breaking.
+    exchange.refuse(409, "it has read no such revocation from etcd");
+  });
   router_->add("GET", "/v1/routes",
                [&](const Exchange& exchange) { exchange.reply(router_->describe()); });
   router_->add("PUT", "/v1/fault", [&](const Exchange& exchange) { inject_fault(role, exchange); });
