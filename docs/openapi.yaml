@@ -1157,7 +1157,7 @@ components:
         allowed_calls: {type: [array, "null"], items: {type: string}}
         idempotent_origins: {type: [array, "null"], items: {type: string}}
         partners: {$ref: "#/components/schemas/PartnerChanges"}
-        caller_token: {type: [string, "null"], description: "An upgrade changes no token, so any but the present one gets 400."}
+        caller_token: {type: [string, "null"], description: "An upgrade changes no token, so one that is not in force gets 400. A closed guest stays closed."}
         no_caller_token: {type: boolean, description: It gets 400 if the guest has one.}
         credential_headers: {type: [array, "null"], items: {type: string}}
         ignored_headers: {type: [array, "null"], items: {type: string}}
@@ -1742,6 +1742,8 @@ components:
       properties:
         token: {type: string, minLength: 1}
         overlap: {type: boolean, description: The present token works on.}
+        keeps_overlap: {type: boolean, description: "If this token is in force already, nothing changes."}
+        keeps_closed: {type: boolean, description: "If the guest is closed to callers, nothing changes."}
 
     Credentials:
       type: object

@@ -5,7 +5,7 @@ import pathlib
 import shutil
 import tempfile
 
-from harness import ClusterTest, Outside, request, tercet, wasm
+from harness import ClusterTest, Outside, request, tercet, wait_until, wasm
 
 
 class Manifest(ClusterTest):
@@ -39,6 +39,47 @@ class Manifest(ClusterTest):
         self.assertEqual(self.cluster.report("usage", "shop")["mips"], 300)
         self.command("upgrade", "--unset-env=MODE", "--discard-memory")
         self.assertEqual(self.ask("/env/MODE").status, 404)
+
+    def test_the_command_line_wins_whichever_way_each_gives_a_variable(self):
+        def variables():
+            return [self.cluster.insist("shop", "GET", f"/env/{name}") for name in "ABC"]
+
+        def upgraded(*flags):
+            self.command("upgrade", "--force", *flags)
+            return [reply.body.decode() if reply.status == 200 else None for reply in variables()]
+
+        (self.project / "usual.env").write_text("A=usual\nB=usual\n")
+        (self.project / "live.env").write_text("A=live\nC=live\n")
+        self.write('env-file = "usual.env"', 'env.B = "table"', 'env.C = "table"')
+        self.command("deploy", "--env-file=live.env")
+        self.assertEqual([reply.body for reply in variables()], [b"live", b"table", b"live"])
+        self.assertEqual(upgraded(), ["usual", "table", "table"])
+        self.assertEqual(upgraded("--unset-env=A", "--unset-env=B"), [None, None, "table"])
+        self.assertEqual(upgraded("--env-file=live.env", "--env=A=line"), ["line", "table", "live"])
+        self.assertEqual(upgraded("--unset-env=*"), [None, None, None])
+
+    def test_an_upgrade_neither_ends_an_overlap_of_tokens_nor_opens_a_closed_guest(self):
+        def check_tokens(*working):
+            wait_until(f"just {working} work", lambda: all(
+                self.ask("/a", token=token).status == (200 if token in working else 401) for token in ("old", "new", "other")))
+
+        file = self.project / "token"
+        file.write_text("old")
+        self.write('caller-token-file = "token"')
+        self.command("deploy")
+        file.write_text("new")
+        self.command("caller-token", "shop", file, "--overlap")
+        for token in ("new", "old"):
+            file.write_text(token)
+            self.command("upgrade")
+            check_tokens("old", "new")
+        self.command("caller-token", "shop", "--end-overlap")
+        check_tokens("new")
+        self.command("caller-token", "shop", "--close")
+        self.command("upgrade")
+        check_tokens()
+        self.command("upgrade", "--caller-token=other")
+        check_tokens("other")
 
     def test_paths_are_relative_to_a_manifest_that_windows_saved(self):
         (self.project / "token").write_text("a-long-enough-token-of-callers")

@@ -237,9 +237,11 @@ struct Token {
 
 struct CallerTokenRequest {
   std::string token;
-  bool overlap = false;  // The present token works on.
+  bool overlap = false;        // The present token works on.
+  bool keeps_overlap = false;  // If the token is in force already, so is any other that was.
+  bool keeps_closed = false;   // A guest that is closed to callers takes no token.
 
-  TERCET_FIELDS(token, overlap)
+  TERCET_FIELDS(token, overlap, keeps_overlap, keeps_closed)
 };
 
 // Replaces whatever was injected into the node before, so the default heals it.

@@ -202,7 +202,12 @@ Result<Revision> make_revision(const api::UpgradeRequest& asked, const GuestSpec
   } else if (asked.caller_token) {
     const Result<std::string> token = api::clean_token("caller_token", *asked.caller_token);
     if (!token) return fail("{}. no_caller_token lets anyone call", token.error().message);
-    next.caller_token_hash = node::hash_token(*token);
+    // An upgrade neither ends an overlap nor opens a guest that is closed.
+    const std::string hash = node::hash_token(*token);
+    if (std::ranges::count(caller_token_hashes(guest), hash) == 0 &&
+        guest.caller_token_hash != kClosedToCallers) {
+      next.caller_token_hash = hash;
+    }
   }
   if (next.caller_token_hash != guest.caller_token_hash)
     return fail("an upgrade does not change the callers' token: use `tercet caller-token`");

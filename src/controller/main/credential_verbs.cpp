@@ -23,11 +23,15 @@ CredentialVerbs::CredentialVerbs(ManagementApi& api) : api_(api) {
     controller_.set_token(call.name, {Change::kReplace}, call.done, call.by);
   });
   api.serve(verbs::kSetCallerToken, [this](auto& call) {
-    give_caller_token(call, call.request.overlap ? Change::kOverlap : Change::kReplace,
-                      call.request.token);
+    const api::CallerTokenRequest& asked = call.request;
+    give_caller_token(call, {.kind = asked.overlap ? Change::kOverlap : Change::kReplace,
+                             .text = asked.token,
+                             .keeps_overlap = asked.keeps_overlap,
+                             .keeps_closed = asked.keeps_closed});
   });
-  api.serve(verbs::kNameFormerCallerToken,
-            [this](auto& call) { give_caller_token(call, Change::kFormer, call.request.token); });
+  api.serve(verbs::kNameFormerCallerToken, [this](auto& call) {
+    give_caller_token(call, {.kind = Change::kFormer, .text = call.request.token});
+  });
   api.serve(verbs::kOpenToCallers,
             [this](auto& call) { change_caller_token(call, {Change::kReplace}); });
   api.serve(verbs::kCloseToCallers, [this](auto& call) {
@@ -57,11 +61,12 @@ void CredentialVerbs::issue_token(const node::Exchange& exchange, TokenChange::K
   controller_.set_token(exchange.name, {kind, node::hash_token(issued.token)}, answer, exchange.by);
 }
 
-void CredentialVerbs::give_caller_token(const node::Exchange& exchange, TokenChange::Kind kind,
-                                        ByteView text) {
-  const Result<std::string> token = api::clean_token("token", text);
+void CredentialVerbs::give_caller_token(const node::Exchange& exchange, TokenChange change) {
+  const Result<std::string> token = api::clean_token("token", change.text);
   if (!token) return exchange.refuse(400, token.error().message);
-  change_caller_token(exchange, {kind, node::hash_token(*token), *token});
+  change.text = *token;
+  change.hash = node::hash_token(*token);
+  change_caller_token(exchange, change);
 }
 
 void CredentialVerbs::change_caller_token(const node::Exchange& exchange,

@@ -14,7 +14,7 @@ class CredentialVerbs {
 
  private:
   void issue_token(const node::Exchange& exchange, TokenChange::Kind kind);
-  void give_caller_token(const node::Exchange& exchange, TokenChange::Kind kind, ByteView text);
+  void give_caller_token(const node::Exchange& exchange, TokenChange change);
   void change_caller_token(const node::Exchange& exchange, const TokenChange& change);
 
   ManagementApi& api_;

@@ -114,6 +114,9 @@ struct TokenChange {
   Kind kind = Kind::kReplace;
   std::string hash;
   std::string text;  // Of a callers' token. It is not stored.
+  // See api::CallerTokenRequest.
+  bool keeps_overlap = false;
+  bool keeps_closed = false;
 
   // The hashes that work afterwards. Both lists have the newest first.
   std::vector<std::string> applied_to(std::vector<std::string> hashes) const;

@@ -62,7 +62,7 @@ Result<> deploy_service(const client::Cluster& cluster, const DeployArguments& o
 }
 
 Result<> deploy(const client::Cluster& cluster, DeployArguments options) {
-  TERCET_TRY(options.secrets.read_env(options.deployment.env));
+  TERCET_TRY(options.secrets.read_env(options.deployment.env, options.manifest.variables()));
   TERCET_TRY(
       options.secrets.read_caller_token(options.deployment.caller_token, "TERCET_CALLER_TOKEN"));
   TERCET_TRY(options.partners.read(options.deployment.partners));

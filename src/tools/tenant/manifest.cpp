@@ -11,6 +11,7 @@
 
 #include "cluster/api/requests.h"
 #include "common/base/files.h"
+#include "tools/tenant/secrets.h"
 
 namespace tercet::cli {
 namespace {
@@ -32,6 +33,10 @@ const std::map<std::string, std::string> kOppositeFlags = {
     {"--listen", "--no-listen"},
     {"--overlap", "--no-overlap"},
     {"--restart-on-crash", "--hold-on-crash"}};
+
+// Two ways to give one setting. Either of them on the command line wins over both in the manifest.
+const std::map<std::string, std::string> kOtherWays = {{"--caller-token", "--caller-token-file"},
+                                                       {"--caller-token-file", "--caller-token"}};
 
 const std::set<std::string> kNoSettings = {"--cluster", "--help", "--json", "--manifest"};
 
@@ -79,22 +84,78 @@ void resolve_paths(const std::string& kind, const std::filesystem::path& folder,
   }
 }
 
-// The command line wins, so `--unset-env K` takes K from the values of `env`.
-void drop_what_is_unset(const Command& command, const std::string& name, SettingValues& values) {
-  const std::string setting = name == "--client-key" ? "client-cert" : name.substr(2);
-  const std::optional<Option> unset = command.find_option("--unset-" + setting);
-  if (!unset) return;
-  for (const std::string& key : unset->given()) {
-    std::erase_if(values, [&](const std::string& each) {
-      const bool is_for_only_origin =
-          unset->value_name() == "ORIGIN" && each.find("://") == std::string::npos;
-      return each.starts_with(key + '=') || key == api::kUnsetAll || is_for_only_origin;
-    });
+// What the command line gave, which the options forget as the manifest fills them in.
+class GivenOptions {
+ public:
+  GivenOptions(const Command& command, const toml::table& settings) {
+    const auto note = [&](const std::string& name) {
+      if (const std::optional<Option> option = command.find_option(name))
+        given_[name] = option->given();
+    };
+    for (const auto& [key, setting] : settings) {
+      const std::string name = option_for_key(key.str());
+      note(name);
+      note(unsetter_of(name));
+      for (const auto* rivals : {&kOppositeFlags, &kOtherWays}) {
+        if (rivals->contains(name)) note(rivals->at(name));
+      }
+    }
   }
+
+  const SettingValues& values_of(const std::string& name) const {
+    static const SettingValues none;
+    return given_.contains(name) ? given_.at(name) : none;
+  }
+
+  bool overrides(const std::string& name) const {
+    const auto has_rival = [&](const auto& rivals) {
+      return rivals.contains(name) && !values_of(rivals.at(name)).empty();
+    };
+    return !values_of(name).empty() || has_rival(kOppositeFlags) || has_rival(kOtherWays);
+  }
+
+  // So `--unset-env K` takes K from the values of `env`.
+  void drop_what_is_unset(const std::string& name, SettingValues& values) const {
+    const std::string unsetter = unsetter_of(name);
+    const bool takes_origins = unsetter != "--unset-env" && unsetter != "--unset-secret";
+    for (const std::string& key : values_of(unsetter)) {
+      std::erase_if(values, [&](const std::string& each) {
+        const bool is_for_only_origin = takes_origins && each.find("://") == std::string::npos;
+        return each.starts_with(key + '=') || key == api::kUnsetAll || is_for_only_origin;
+      });
+    }
+  }
+
+ private:
+  static std::string unsetter_of(const std::string& name) {
+    if (name == "--client-key") return "--unset-client-cert";
+    return name == "--env-file" ? "--unset-env" : "--unset-" + name.substr(2);
+  }
+
+  std::map<std::string, SettingValues> given_;
+};
+
+// Those of `env` win over those of `env-file`, whichever key comes first.
+Result<> add_variables(const GivenOptions& line, const std::string& name, SettingValues values,
+                       SettingValues& variables) {
+  if (name == "--env-file") {
+    if (line.overrides(name)) return {};
+    for (const std::string& file : std::exchange(values, {})) {
+      const Result<SettingValues> read = read_variables(file);
+      TERCET_TRY(read);
+      values.insert(values.end(), read->begin(), read->end());
+    }
+  }
+  line.drop_what_is_unset(name, values);
+  variables.insert(name == "--env" ? variables.end() : variables.begin(), values.begin(),
+                   values.end());
+  return {};
 }
 
-Result<> apply_setting(const Command& command, const std::string& name, Option option,
-                       const toml::node& setting, const std::filesystem::path& folder) {
+Result<> apply_setting(const Command& command, const GivenOptions& line, const std::string& name,
+                       const toml::node& setting, const std::filesystem::path& folder,
+                       SettingValues& variables) {
+  Option option = *command.find_option(name);
   Result<SettingValues> values = values_of_setting(setting);
   TERCET_TRY(values);
   if (option.is_flag() != setting.is_boolean()) {
@@ -109,20 +170,20 @@ Result<> apply_setting(const Command& command, const std::string& name, Option o
   if (std::optional<Option> unset = command.find_option("--unset-" + name.substr(2));
       unset && is_emptied)
     TERCET_TRY(unset->give({api::kUnsetAll}));
-  drop_what_is_unset(command, name, *values);
+  if (name == "--env" || name == "--env-file") return add_variables(line, name, *values, variables);
+  line.drop_what_is_unset(name, *values);
 
-  const SettingValues given = option.given();
-  if (name == "--env" || name == "--secret") {  // The command line wins for each name by itself.
-    for (const std::string& variable : given) {
-      const std::string start = variable.substr(0, variable.find('=')) + '=';
+  if (name == "--secret") {  // The command line wins for each name by itself.
+    for (const std::string& secret : line.values_of(name)) {
+      const std::string start = secret.substr(0, secret.find('=')) + '=';
       std::erase_if(*values, [&](const std::string& each) { return each.starts_with(start); });
-      values->push_back(variable);
+      values->push_back(secret);
     }
     return option.give(*values);
   }
+  if (line.overrides(name)) return {};
   const auto flag = kOppositeFlags.find(name);
   auto opposite = flag == kOppositeFlags.end() ? std::nullopt : command.find_option(flag->second);
-  if (!given.empty() || (opposite && !opposite->given().empty())) return {};
   const bool is_off = values->empty() || (name == "--feed" && values->front().empty()) ||
                       (option.is_flag() && values->front() == "false");
   return is_off && opposite ? opposite->give({"true"}) : option.give(*values);
@@ -154,9 +215,11 @@ Result<> check_no_setting_is_in(const Command& command, const std::filesystem::p
   return {};
 }
 
-Result<> apply_manifest(const Command& command, const std::filesystem::path& file) {
+Result<> apply_manifest(const Command& command, const std::filesystem::path& file,
+                        SettingValues& variables) {
   const Result<toml::table> settings = parse_manifest(file);
   TERCET_TRY(settings);
+  const GivenOptions line(command, *settings);
   std::set<std::string> seen;
   for (const auto& [key, setting] : *settings) {
     const std::string name = option_for_key(key.str());
@@ -168,8 +231,9 @@ Result<> apply_manifest(const Command& command, const std::filesystem::path& fil
     if (!seen.insert(name).second) return fail("{} is given twice", place);
     if (const toml::table* table = setting.as_table())
       TERCET_TRY(check_no_setting_is_in(command, file, key, *table));
-    if (const std::optional<Option> option = command.find_option(name)) {
-      const Result<> applied = apply_setting(command, name, *option, setting, file.parent_path());
+    if (command.find_option(name)) {
+      const Result<> applied =
+          apply_setting(command, line, name, setting, file.parent_path(), variables);
       if (!applied) return fail("{}: {}", place, applied.error().message);
     } else if (command.name() == "upgrade") {
       fmt::print(stderr, "{} stays as it was deployed, since no upgrade changes it\n", place);
@@ -191,12 +255,12 @@ void GuestManifest::add_option(Command command, std::vector<std::string> positio
   positionals_ = std::move(positionals);
 }
 
-Result<> GuestManifest::apply() const {
+Result<> GuestManifest::apply() {
   if (!file_.empty()) {
-    TERCET_TRY(apply_manifest(*command_, file_));
+    TERCET_TRY(apply_manifest(*command_, file_, variables_));
   } else if (!command_->was_given(positionals_.front()) &&
              std::filesystem::exists(kUsualManifest)) {
-    TERCET_TRY(apply_manifest(*command_, kUsualManifest));
+    TERCET_TRY(apply_manifest(*command_, kUsualManifest, variables_));
   }
   for (const std::string& name : positionals_) {
     if (command_->was_given(name)) continue;

@@ -13,12 +13,16 @@ class GuestManifest {
 
   // Gives the command's options what the command line has not. Call it first in the action.
   // Without --manifest, it reads ./tercet.toml only if no positional argument was given.
-  Result<> apply() const;
+  // The manifest's variables go to variables() instead.
+  Result<> apply();
+  // Those that the command line has not unset, for SecretFiles::read_env(). A later one wins.
+  const std::vector<std::string>& variables() const { return variables_; }
 
  private:
   std::optional<Command> command_;
   std::vector<std::string> positionals_;
   std::string file_;
+  std::vector<std::string> variables_;
 };
 
 }  // namespace tercet::cli

@@ -101,7 +101,7 @@ void print_profile(const solo::Profile& profile) {
 }
 
 Result<> run(RunArguments options) {
-  TERCET_TRY(options.secrets.read_env(options.spec.env));
+  TERCET_TRY(options.secrets.read_env(options.spec.env, options.manifest.variables()));
   api::PartnerChanges partners;
   TERCET_TRY(options.partners.read(partners));
   TERCET_TRY(controller::change_partners(partners, options.spec));

@@ -20,29 +20,6 @@ namespace {
 
 std::string name_of(const std::string& variable) { return variable.substr(0, variable.find('=')); }
 
-// No error quotes a line, which may be a secret.
-Result<std::vector<std::string>> read_variables(const std::string& file) {
-  Result<Bytes> text = read_secret(file);
-  TERCET_TRY(text);
-  if (text->starts_with(api::kByteOrderMark)) text->erase(0, api::kByteOrderMark.size());
-  std::vector<std::string> lines = absl::StrSplit(*text, '\n');
-  std::vector<std::string> variables;
-  for (size_t at = 0; at < lines.size(); ++at) {
-    std::string& line = lines[at];
-    if (line.ends_with('\r')) line.pop_back();
-    absl::StripLeadingAsciiWhitespace(&line);
-    if (line.empty() || line.starts_with('#')) continue;
-    const std::string name = name_of(line);
-    if (name.empty() || name == line || name.find_first_of(" \t") != std::string::npos ||
-        line.find('\0') != std::string::npos) {
-      return fail("line {} of {} is not KEY=VALUE, with no `export` or space before the =", at + 1,
-                  file);
-    }
-    variables.push_back(std::move(line));
-  }
-  return variables;
-}
-
 // In UTF-8. A random key that happens to end in a line feed is not.
 bool is_line_of_text(const Bytes& bytes) {
   const auto printed = [&](auto bad_bytes) {
@@ -71,13 +48,15 @@ void SecretFiles::add_caller_token_options(Command command, std::string& token,
       .value_name("FILE");
 }
 
-Result<> SecretFiles::read_env(std::vector<std::string>& env) const {
+Result<> SecretFiles::read_env(std::vector<std::string>& env,
+                               const std::vector<std::string>& fallbacks) const {
   std::vector<std::string> merged;
   const auto put = [&](const std::string& variable) {
     std::erase_if(merged,
                   [&](const std::string& old) { return name_of(old) == name_of(variable); });
     merged.push_back(variable);
   };
+  std::ranges::for_each(fallbacks, put);
   for (const std::string& file : env_files_) {
     const auto variables = read_variables(file);
     TERCET_TRY(variables);
@@ -98,6 +77,28 @@ Result<> SecretFiles::read_caller_token(std::string& caller_token, const char* v
   if (!caller_token.empty()) return api::clean_token("--caller-token", caller_token).map(keep);
   const char* inherited = variable ? std::getenv(variable) : nullptr;
   return inherited ? api::clean_token(variable, inherited).map(keep) : Result<>();
+}
+
+Result<std::vector<std::string>> read_variables(const std::string& file) {
+  Result<Bytes> text = read_secret(file);
+  TERCET_TRY(text);
+  if (text->starts_with(api::kByteOrderMark)) text->erase(0, api::kByteOrderMark.size());
+  std::vector<std::string> lines = absl::StrSplit(*text, '\n');
+  std::vector<std::string> variables;
+  for (size_t at = 0; at < lines.size(); ++at) {
+    std::string& line = lines[at];
+    if (line.ends_with('\r')) line.pop_back();
+    absl::StripLeadingAsciiWhitespace(&line);
+    if (line.empty() || line.starts_with('#')) continue;
+    const std::string name = name_of(line);
+    if (name.empty() || name == line || name.find_first_of(" \t") != std::string::npos ||
+        line.find('\0') != std::string::npos) {
+      return fail("line {} of {} is not KEY=VALUE, with no `export` or space before the =", at + 1,
+                  file);
+    }
+    variables.push_back(std::move(line));
+  }
+  return variables;
 }
 
 Result<Bytes> read_secret(const std::string& file) {

@@ -17,8 +17,8 @@ class SecretFiles {
   // --caller-token, into `token`, and --caller-token-file.
   void add_caller_token_options(Command command, std::string& token, const std::string& help);
 
-  // Adds each variable of the files that `env` does not have, and fills in `caller_token`.
-  Result<> read_env(std::vector<std::string>& env) const;
+  // Adds each variable that `env` does not have: first of the files, and then of `fallbacks`.
+  Result<> read_env(std::vector<std::string>& env, const std::vector<std::string>& fallbacks) const;
   // It reads `variable`, if that is not null, where neither option is given.
   Result<> read_caller_token(std::string& caller_token, const char* variable = nullptr) const;
 
@@ -27,6 +27,8 @@ class SecretFiles {
   std::string caller_token_file_;
 };
 
+// Each is KEY=VALUE. No error quotes a line, which may be a secret.
+Result<std::vector<std::string>> read_variables(const std::string& file);
 // The file "-" is stdin.
 Result<Bytes> read_secret(const std::string& file);
 // One line of text loses its byte order mark and line ending. Anything else is kept byte for byte.

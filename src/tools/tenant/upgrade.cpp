@@ -24,6 +24,7 @@ struct UpgradeArguments {
   std::vector<std::string> idempotent_origins;
   bool no_idempotent_origins = false;
   std::string caller_token;
+  bool has_token_on_command_line = false;
   bool no_caller_token = false;
   KeyHeaders headers;
   bool no_credential_headers = false;
@@ -37,7 +38,7 @@ struct UpgradeArguments {
 };
 
 Result<api::UpgradeRequest> request_of(UpgradeArguments options) {
-  TERCET_TRY(options.secrets.read_env(options.request.env));
+  TERCET_TRY(options.secrets.read_env(options.request.env, options.manifest.variables()));
   TERCET_TRY(options.secrets.read_caller_token(options.caller_token));
   api::UpgradeRequest request = options.request;
   bool has_conflict = false;
@@ -67,18 +68,25 @@ Result<api::UpgradeRequest> request_of(UpgradeArguments options) {
 }
 
 // Either program may rely on a callers' token. So a new one is set before the upgrade, and the
-// guest is opened to all only after it.
+// guest is opened to all only after it. A manifest or a script names the token in every upgrade,
+// which is no wish to end an overlap. Nor does a manifest's token open a guest that was closed.
 Result<api::GuestView> upgrade_with_token(const client::Cluster& cluster, const std::string& name,
-                                          api::UpgradeRequest request, const Bytes& wasm) {
+                                          api::UpgradeRequest request, const Bytes& wasm,
+                                          bool keeps_closed) {
   const std::optional<std::string>& token = request.caller_token;
   const bool opens = std::exchange(request.no_caller_token, false);
-  if (token) TERCET_TRY(cluster.call(api::verbs::kSetCallerToken, name, {*token, false}));
+  if (token) {
+    TERCET_TRY(
+        cluster.call(api::verbs::kSetCallerToken, name,
+                     {.token = *token, .keeps_overlap = true, .keeps_closed = keeps_closed}));
+  }
   const bool only_opens = opens && wasm.empty() && !request.force && !request.names_a_setting();
   Result<api::GuestView> guest =
       only_opens ? cluster.guest(name) : cluster.upgrade(name, request, wasm);
   if (!guest) {
-    return fail("{}{}", harmless(guest.error().message),
-                token ? ". The callers' token that you gave is in force all the same" : "");
+    return fail("{}{}{}", harmless(guest.error().message),
+                token ? ". The callers' token that you gave is in force all the same" : "",
+                token && keeps_closed ? ", unless the guest is closed to callers" : "");
   }
   if (!opens) return guest;
   if (const auto opened = cluster.call(api::verbs::kOpenToCallers, name); !opened) {
@@ -98,8 +106,8 @@ Result<> upgrade(const client::Cluster& cluster, const UpgradeArguments& options
   return for_guest_or_shards(
       cluster, options.name,
       [&](const Target& each) -> Result<> {
-        const Result<api::GuestView> guest =
-            upgrade_with_token(cluster, each.name, *request, *wasm);
+        const Result<api::GuestView> guest = upgrade_with_token(cluster, each.name, *request, *wasm,
+                                                                !options.has_token_on_command_line);
         TERCET_TRY(guest);
         warn_if_without_standby(*guest, stderr);
         if (options.json) {
@@ -180,7 +188,9 @@ void add_upgrade(Command root) {
   options.partners.add_to(command);
   options.partners.add_unset_options_to(command);
 
-  cluster_action(command, [&](const client::Cluster& cluster) {
+  cluster_action(command, [&, command](const client::Cluster& cluster) {
+    options.has_token_on_command_line =
+        command.was_given("--caller-token") || command.was_given("--caller-token-file");
     return options.manifest.apply().and_then([&] { return upgrade(cluster, options); });
   });
 }

@@ -92,5 +92,14 @@ TEST(TokenChange, KeepsAtMostTheNewestTwo) {
   EXPECT_THAT(TokenChange(kReplace).applied_to({"b", "a"}), ElementsAre());
 }
 
+TEST(TokenChange, OfAnUpgradeEndsNoOverlapOfItsOwnToken) {
+  const auto of_upgrade = [](const char* hash) {
+    return TokenChange{.hash = hash, .keeps_overlap = true};
+  };
+  EXPECT_THAT(of_upgrade("b").applied_to({"b", "a"}), ElementsAre("b", "a"));
+  EXPECT_THAT(of_upgrade("a").applied_to({"b", "a"}), ElementsAre("b", "a"));
+  EXPECT_THAT(of_upgrade("c").applied_to({"b", "a"}), ElementsAre("c"));
+}
+
 }  // namespace
 }  // namespace tercet::controller
