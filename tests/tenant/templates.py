@@ -74,6 +74,8 @@ class C(ClusterTest):
     snprintf(more, sizeof more, "%s1", count.data);
     tercet_put(key_of("bookings", timer.name), tercet_string(more));
     char outcome[32];""")]
+    # A change that puts "Voucher" into the module, by a way that a Makefile might not follow.
+    FAR_EDITS = [("sdk/tercet.h", "#define TERCET_H", '#define TERCET_H\n__attribute__((weak, export_name("Voucher"))) void voucher(void) {}')]
 
     @classmethod
     def setUpClass(cls):
@@ -218,6 +220,25 @@ class C(ClusterTest):
         self.assertEqual(counts, (200, ["1"] * len(payers.payments)))
         self.assertTrue(unknown)
         print(f"All {len(payers.payments)} payments were booked once, {len(unknown)} as unknown. The bank had {sum(unknown)} of those.")
+
+    def test_make_never_hands_on_what_an_earlier_build_left(self):
+        def make(target):
+            return subprocess.run(["make", target], cwd=self.project, capture_output=True, text=True)
+
+        def edit(name, old, new):
+            file = self.project / name
+            text = file.read_text()
+            self.assertIn(old, text)
+            self.addCleanup(file.write_text, text)
+            file.write_text(text.replace(old, new, 1))
+
+        self.make("tickets.wasm")
+        for change in self.FAR_EDITS:
+            edit(*change)
+        self.make("tickets.wasm")
+        self.assertIn(b"Voucher", (self.project / "tickets.wasm").read_bytes())
+        edit("Makefile", "NAME := tickets", "NAME := vouchers")
+        self.assertIn("tercet.toml names tickets.wasm", make("upgrade").stderr)
 
     def test_its_upgrades_do_not_overlap_since_a_lock_would_not_hold(self):
         self.assertFalse(tomllib.loads((self.project / "tercet.toml").read_text()).get("overlap"))

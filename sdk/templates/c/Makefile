@@ -6,7 +6,7 @@ CLANG ?= clang
 STACK := -Wl,--stack-first,-z,stack-size=2097152
 
 # With a plain -O2, clang would also run wasm-opt if it is installed, which drops functions' names.
-$(NAME).wasm: $(wildcard *.c *.h)
+$(NAME).wasm: always
 	$(CLANG) --target=wasm32-wasi -Xclang -O2 -Wall -Wextra -Isdk $(wildcard *.c) $(STACK) -Wl,--strip-debug -o $@
 
 include sdk/guest.mk

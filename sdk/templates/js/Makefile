@@ -5,7 +5,7 @@ NAME := @NAME@
 $(NAME).wasm: node_modules always
 	node sdk/js/build.mjs index.js $@
 
-node_modules: package.json
+node_modules: package.json $(wildcard package-lock.json)
 	npm install --no-audit --no-fund
 	touch $@
 

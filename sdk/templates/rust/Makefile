@@ -10,7 +10,7 @@ TARGET := $(or $(word 2,$(FOUND)),wasm32-wasip1)
 export RUSTFLAGS += -Ctarget-feature=+bulk-memory
 
 $(NAME).wasm: always
-	RUSTC=$(RUSTC) $(RUSTC:rustc=cargo) build --release --target $(TARGET) --target-dir target
+	RUSTC=$(RUSTC) $(RUSTC:rustc=cargo) build --bin guest --release --target $(TARGET) --target-dir target
 	cp target/$(TARGET)/release/guest.wasm $@
 
 include sdk/guest.mk
