@@ -95,7 +95,8 @@ export async function linkGuest(engine, sources, output) {
     fs.writeFileSync(program, `
       const unsigned char* const kBytecodes[] = {${bytecodes.map((bytes) => `(const unsigned char[]){${bytes.join()}}`)}};
       const unsigned long kBytecodeSizes[] = {${bytecodes.map((bytes) => bytes.length)}};
-      const unsigned long kBytecodeCount = ${bytecodes.length};`);
+      const unsigned long kBytecodeCount = ${bytecodes.length};
+      const unsigned char kProgramText[] = {${sources[0].join()}};`);
     await clang(...LINK, program, ...objectsIn(engine, "compiler.o"), "-o", output);
   } finally {
     fs.rmSync(scratch, { recursive: true });

@@ -4,6 +4,7 @@ import json
 import math
 import os
 import subprocess
+import zoneinfo
 
 from harness import BUILD, ClusterTest, wait_until
 
@@ -29,6 +30,17 @@ class BesideNode(ClusterTest):
         texts += [f"2027-01-07T10:00:00{offset}" for offset in ("-05", "+0100", "+01:00")]
         expression = f"{json.dumps(texts)}.map((text) => `${{text}}: ${{new Date(text).toJSON()}}`)"
         self.assertEqual(self.in_guest(expression), self.in_node(expression))
+
+    def test_each_name_of_a_zone_is_taken_as_in_node(self):
+        names = sorted(zoneinfo.available_timezones() | {"PST", "singapore", "SystemV/EST5EDT", "Mars/Olympus"})
+        self.assertIn("America/Montreal", names)
+        for start in range(0, len(names), 50):
+            expression = f"""{json.dumps(names[start:start + 50])}.map((timeZone) => {{
+                try {{
+                  const format = new Intl.DateTimeFormat("en-GB", {{ timeZone, hour: "numeric", minute: "numeric" }});
+                  return [timeZone, format.resolvedOptions().timeZone, format.format(18e11)];
+                }} catch (error) {{ return [timeZone, error.name]; }} }})"""
+            self.assertEqual(self.in_guest(expression), self.in_node(expression))
 
     def test_math_differs_only_in_its_last_bits_and_its_exact_functions_in_none(self):
         for names, most in ((["exp", "log", "sinh", "sin", "atan", "cbrt"], 2), (["sqrt", "round", "fround"], 0)):

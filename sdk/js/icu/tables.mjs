@@ -73,7 +73,7 @@ export function localeTablesFor(source, listed) {
   const zones = cached("zones", readZones);
   const zonesByName = JSON.parse(zones);
   const namedZones = ["utc", ...firstGroups(source, /["'`]([A-Z]\w+\/[\w/+-]+)["'`]/g)]
-    .flatMap((name) => zonesByName[name]?.split(" ", 1) ?? []);
+    .flatMap((name) => (zonesByName[zonesByName[name]] ?? zonesByName[name])?.split(" ", 1) ?? []);
   const locales = [...new Set(["en-us", ...listed.map((tag) => tag.toLowerCase()), ...localesIn(source)])].map((tag) => [tag, {
     numbers: cached(`${tag}-numbers`, () => readNumberTables(tag)),
     dates: cached(`${tag}-dates`, () => readDateTables(tag)),

@@ -1,18 +1,9 @@
 // Reads from Node's ICU when each time zone changes its offset, for ../intl/zones.js.
 import { FIRST_ZONED_YEAR, LAST_YEAR } from "../intl/date_options.js";
+import { OTHER_NAMES } from "./zone_names.mjs";
 
 // In seconds. No zone has changed and changed back within six days.
 const STEP = 6 * 86400;
-
-// ICU lists a zone only under its oldest name.
-const OTHER_NAMES = [
-  "UTC", "GMT", "Etc/UTC", "Etc/GMT", "Africa/Asmara", "America/Atikokan", "America/Indiana/Indianapolis",
-  "America/Kentucky/Louisville", "America/Nuuk", "Asia/Ho_Chi_Minh", "Asia/Kathmandu", "Asia/Kolkata", "Asia/Yangon",
-  "Atlantic/Faroe", "Europe/Kyiv", "Pacific/Chuuk", "Pacific/Kanton", "Pacific/Pohnpei",
-  ...["Buenos_Aires", "Catamarca", "Cordoba", "Jujuy", "Mendoza"].map((city) => `America/Argentina/${city}`),
-  ...["Alaska", "Arizona", "Central", "Eastern", "Hawaii", "Mountain", "Pacific"].map((zone) => `US/${zone}`),
-  ...Array.from({ length: 27 }, (_, n) => `Etc/GMT${n < 14 ? "" : "+"}${n - 14}`),
-];
 
 /** In seconds, from a text that ends like "GMT-05:00". @param {string} text */
 export function offsetIn(text) {
@@ -49,6 +40,24 @@ function readZone(timeZone) {
   return [format.resolvedOptions().timeZone, ...numbers.map((number) => number.toString(36))].join(" ");
 }
 
-/** By their names in lower case. */
-export const readZones = () =>
-  Object.fromEntries([...Intl.supportedValuesOf("timeZone"), ...OTHER_NAMES].map((name) => [name.toLowerCase(), readZone(name)]));
+/** Null if this Node does not take that name. @param {string} timeZone */
+function canonicalNameOf(timeZone) {
+  try {
+    return new Intl.DateTimeFormat("en", { timeZone }).resolvedOptions().timeZone;
+  } catch {
+    return null;
+  }
+}
+
+/** By their names in lower case. Another name of a zone has that zone's key in place of a table. */
+export function readZones() {
+  /** @type {Record<string, string>} */
+  const zones = {};
+  for (const name of [...Intl.supportedValuesOf("timeZone"), ...OTHER_NAMES]) {
+    const key = canonicalNameOf(name)?.toLowerCase();
+    if (!key) continue;
+    zones[key] ??= readZone(name);
+    zones[name.toLowerCase()] ??= key;
+  }
+  return zones;
+}

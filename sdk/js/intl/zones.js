@@ -41,5 +41,5 @@ const parsedZones = {};
 export function zoneNamed(name) {
   const key = name.toLowerCase();
   if (!Object.hasOwn(zones, key)) unsupported(`timeZone: "${name}"`);
-  return (parsedZones[key] ??= new Zone(zones[key]));
+  return (parsedZones[key] ??= zones[key].includes(" ") ? new Zone(zones[key]) : zoneNamed(zones[key]));
 }

@@ -18,11 +18,14 @@ EXPORT(compile) bool compile(const char* source, size_t size, bool is_library) {
   JSRuntime* runtime = JS_NewRuntime();
   JS_SetMaxStackSize(runtime, kMostStack);
   JSContext* js = JS_NewContext(runtime);
+  program_text = source;
+  program_text_size = size;
   const JSValue program = JS_Eval(js, source, size, is_library ? "<library>" : "bundle.js",
                                   JS_EVAL_FLAG_STRICT | JS_EVAL_FLAG_COMPILE_ONLY);
   if (!JS_IsException(program)) {
-    result.data = (const char*)JS_WriteObject(js, &result.size, program,
-                                              JS_WRITE_OBJ_BYTECODE | JS_WRITE_OBJ_STRIP_SOURCE);
+    // A library stands in for what is built into Node, so its functions have no text.
+    const int flags = JS_WRITE_OBJ_BYTECODE | (is_library ? JS_WRITE_OBJ_STRIP_SOURCE : 0);
+    result.data = (const char*)JS_WriteObject(js, &result.size, program, flags);
     return true;
   }
   const JSValue global = JS_GetGlobalObject(js);

@@ -53,6 +53,13 @@ static bool same_name(tercet_text left, tercet_text right) {
   return true;
 }
 
+static bool has_line(tercet_text lines, tercet_text name) {
+  for (Line line; take_line(&lines, &line);) {
+    if (same_name(line.name, name)) return true;
+  }
+  return false;
+}
+
 // Throws unless it is one.
 static bool check_name(JSContext* js, tercet_text name) {
   if (!name.data) return false;
@@ -141,14 +148,15 @@ NATIVE(lines_of_members) {
 NATIVE(with_type) {
   const tercet_text name = TERCET_TEXT("content-type");
   BORROWED lines = borrow_string(js, argv[0]);
-  Line line;
-  for (tercet_text rest = lines.text; take_line(&rest, &line);) {
-    if (same_name(line.name, name)) return JS_DupValue(js, argv[0]);
-  }
+  if (has_line(lines.text, name)) return JS_DupValue(js, argv[0]);
   Builder more = {js_malloc(js, lines.text.size + 1), 0};
   append(&more, lines.text);
   add_line(js, &more, name, argv[1]);
   return finish(js, more);
+}
+
+static tercet_text separator_for(tercet_text name) {
+  return same_name(name, TERCET_TEXT("cookie")) ? TERCET_TEXT("; ") : TERCET_TEXT(", ");
 }
 
 // headerValue(lines, name): the values of that name, joined, or null.
@@ -161,8 +169,7 @@ NATIVE(header_value) {
   for (tercet_text rest = lines.text; take_line(&rest, &line);) {
     if (!same_name(line.name, name.text)) continue;
     if (values.data) {
-      append(&values,
-             same_name(name.text, TERCET_TEXT("cookie")) ? TERCET_TEXT("; ") : TERCET_TEXT(", "));
+      append(&values, separator_for(name.text));
     } else {
       values.data = js_malloc(js, lines.text.size);
     }
@@ -200,10 +207,31 @@ NATIVE(without_reserved_headers) {
   return remove_lines(js, argv[0], reserved, sizeof reserved / sizeof reserved[0]);
 }
 
+// linesOfCall(lines): without the reserved headers, and with one line for each name.
+NATIVE(lines_of_call) {
+  const JSValue allowed = without_reserved_headers(js, JS_UNDEFINED, 1, argv);
+  BORROWED lines = borrow_string(js, allowed);
+  JS_FreeValue(js, allowed);
+  Builder joined = {js_malloc(js, lines.text.size + 1), 0};
+  Line line, later;
+  for (tercet_text rest = lines.text; take_line(&rest, &line);) {
+    if (has_line(tercet_text_of(joined.data, joined.size), line.name)) continue;
+    append(&joined, tercet_text_of(line.whole.data, line.whole.size - strlen("\r\n")));
+    for (tercet_text others = rest; take_line(&others, &later);) {
+      if (!same_name(later.name, line.name)) continue;
+      append(&joined, separator_for(line.name));
+      append(&joined, later.value);
+    }
+    append(&joined, TERCET_TEXT("\r\n"));
+  }
+  return finish(js, joined);
+}
+
 void define_header_functions(JSContext* js, JSValueConst native) {
   static const JSCFunctionListEntry functions[] = {
       JS_CFUNC_DEF("headerLine", 2, header_line),
       JS_CFUNC_DEF("headerValue", 2, header_value),
+      JS_CFUNC_DEF("linesOfCall", 1, lines_of_call),
       JS_CFUNC_DEF("linesOfMembers", 1, lines_of_members),
       JS_CFUNC_DEF("withType", 2, with_type),
       JS_CFUNC_DEF("withoutHeader", 2, without_header),

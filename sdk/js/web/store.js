@@ -82,7 +82,7 @@ class Transaction {
   call(name, url, { method = "POST", headers, body = "", payload = "", timeout = 0, resultRoom = 0 } = {}) {
     if (isOrphan) throw notCommitted();
     const call = callOf(url, { method, headers });
-    native.storeCall(checked(this, name), call.method, call.url, native.withoutReservedHeaders(call.lines), checked(this, body),
+    native.storeCall(checked(this, name), call.method, call.url, native.linesOfCall(call.lines), checked(this, body),
       checked(this, payload), saturated(timeout), saturated(resultRoom));
   }
 
@@ -96,7 +96,7 @@ class Transaction {
     if (!(retryFor >= 0)) throw new RangeError("retryFor must be a number of milliseconds");
     const call = callOf(url, { method: "POST", headers });
     const seconds = Math.min(Math.ceil(retryFor / 1000), 2 ** 32 - 1);
-    native.sendWebhook(call.url, native.withoutReservedHeaders(call.lines), checked(this, body), signingKey ?? "", seconds);
+    native.sendWebhook(call.url, native.linesOfCall(call.lines), checked(this, body), signingKey ?? "", seconds);
   }
 
   // Those that were given up, as { id, attempts, lastStatus, url, body }. It does not see this transaction's writes.

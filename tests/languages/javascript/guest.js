@@ -69,6 +69,17 @@ const paths = {
     return Response.json("sent");
   },
 
+  async repeatHeaders(_, query) {
+    const url = query.get("url");
+    const headers = [["Cookie", "route=2"], ["Accept", "a"], ["cookie", "session=abc"], ["accept", "b"]];
+    await fetch(url, { method: "POST", headers });
+    transact((tx) => {
+      tx.sendWebhook(url, { headers });
+      tx.call("call", url, { headers });
+    });
+    return new Response();
+  },
+
   binaryKeys: () =>
     transact((tx) => {
       for (const id of [1, 200, 201]) tx.put(new Uint8Array([97, 47, id]), "1");

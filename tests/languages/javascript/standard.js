@@ -972,6 +972,34 @@ export const cases = {
     return [internal, native, Transaction].map((named) => Object.getOwnPropertyDescriptor(named, "name"));
   },
 
+  // It notes which pairs a sort asks about, since with these comparators the order depends on that.
+  sortsWithLooseComparators() {
+    const comparators = [(a, b) => (a < b ? -1 : 1), (a, b) => (a > b ? 1 : -1), (a, b) => a > b, (a) => (a % 3 ? 1 : -1),
+      (a, b) => (a % 7 ? a - b : NaN), (a, b) => a - b, () => below(3) - 1];
+    const shapes = [() => below(9), () => below(1e6), (at) => (at % 90) * 9 + below(40), (at) => (at >> 6) * (below(9) ? 1 : 2)];
+    return comparators.flatMap((compare) => [...times(8, () => below(9)), 70, 450].map((size) => {
+      const values = times(size, anyOf(shapes));
+      let asked = 0;
+      const byValue = (a, b) => ((asked = (Math.imul(asked, 31) + a * 1000 + b) | 0), compare(values[a], values[b]));
+      const indices = [...values.keys()];
+      return [indices.toSorted(byValue).join(), Uint16Array.from(indices.slice(0, 70)).sort(byValue).join(),
+        values.slice(0, 70).sort(compare).join(), asked];
+    }));
+  },
+
+  textOfFunctions() {
+    function gross(tax = 0) {
+      return 100 + tax;
+    }
+    class Fee {
+      static of(cents) {
+        return cents / 50;
+      }
+    }
+    const all = [(cents) => cents / 100, async (cents) => cents + 30, gross, Fee.of, new Function("cents", "return cents;")];
+    return [...all.map(String), `${Fee}`.includes(`${Fee.of}`), `${Math.max}`.includes("[native code]")];
+  },
+
   newerLanguage() {
     class Odd {
       get;
