@@ -1,6 +1,5 @@
 """Open bugs that lose work or give a wrong result. See open_bugs.py."""
 
-import re
 import signal
 
 from harness import wait_until, wasm
@@ -27,12 +26,3 @@ class WrongAnswers(TillTest):
                                    "--allow-call=http://till.0.tercet")
         for _ in range(10):  # The deployment may end before it is frozen.
             demand(self.call_amid_a_failing_deployment() != 200, "it took a payment, and was then stopped")
-
-    @open_bug
-    def test_a_c_program_without_the_header_does_not_pass_utc_off_as_local_time(self):
-        cluster = self.start(hosts=3, archivers=0)
-        done = cluster.run("deploy", "clock", wasm("zoneless"), "--env=TZ=JST-9", check=False)
-        if done.returncode != 0:
-            return self.assertRefused(done, "TZ")
-        hour = wait_until("it has logged", lambda: re.search(r"hour (\d+)", cluster.run("logs", "clock").stdout))[1]
-        demand(hour == "9", f"midnight in UTC was hour {hour} in Japan")

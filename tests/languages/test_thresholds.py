@@ -1,7 +1,6 @@
 """A runtime's own thresholds lie inside a guest's limits, so neither garbage nor a client's data crashes a sound program."""
 
 from harness import BUILD, ClusterTest
-from open_bugs import demand, open_bug
 
 
 class Thresholds(ClusterTest):
@@ -38,14 +37,17 @@ class Thresholds(ClusterTest):
         for route in ("parse", "revive", "stringify", "clone", "flat", "join", "pattern"):
             self.assertEqual([self.status_of(f"/{route}?{levels}") for levels in (50, 20_000)], [200, 400], route)
 
-    def test_go_can_walk_the_deepest_data_that_it_decodes(self):
-        self.open_shop("nester-go", "--listen")
+    def check_nesting(self, statuses_by_levels, skipped=()):
         lists, objects, elements = ("[", "", "]"), ('{"a":', "null", "}"), ("<a>", "", "</a>")
         for path, (opening, middle, closing) in (("/", lists), ("/", objects), ("/tree", objects), ("/custom", objects), ("/xml", elements)):
-            statuses = [self.status_of(path, opening * levels + middle + closing * levels) for levels in (1000, 1001, 4000)]
-            self.assertEqual(statuses, [200, 400, 400], (path, opening))
+            if path not in skipped:
+                statuses = {levels: self.status_of(path, opening * levels + middle + closing * levels) for levels in statuses_by_levels}
+                self.assertEqual(statuses, statuses_by_levels, (path, opening))
 
-    @open_bug
+    def test_go_can_walk_the_deepest_data_that_it_decodes(self):
+        self.open_shop("nester-go", "--listen")
+        self.check_nesting({1000: 200, 1001: 400, 4000: 400})
+
     def test_go_without_the_overlay_can_walk_the_deepest_data_that_it_decodes(self):
         self.open_shop("nester-go-stock", "--listen")
-        demand(self.status_of("/", "[" * 9000 + "]" * 9000) != 500, "the guest crashed")
+        self.check_nesting({10_000: 200, 10_001: 400}, skipped=("/custom", "/xml"))

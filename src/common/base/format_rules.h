@@ -102,6 +102,10 @@ constexpr Rule has_feeds{Format::kSixth};
 constexpr Rule renews_webhook_keys{Format::kSixth};
 // A program that starts under such settings can open /dev/urandom: see process/file_calls.h.
 constexpr Rule has_random_devices{Format::kSixth};
+// Under such settings a program's calls can nest more deeply: see guest/binary/limits.h.
+constexpr Rule has_deep_stacks{Format::kSixth};
+// An upgrade to such settings starts no program that would ignore TZ: see process/time_zone.h.
+constexpr Rule checks_time_zones{Format::kSixth};
 
 // The room for ordinary keys grows with use: see key_room.h. It goes by the format of the state.
 constexpr Rule grows_key_room{Format::kSixth};

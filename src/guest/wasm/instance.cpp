@@ -98,6 +98,17 @@ void Instance::charge_for_moves() { machine_->charges_for_moves = true; }
 
 void Instance::use_format3_cache() { machine_->cache.use_format3(); }
 
+Result<> Instance::use_format5_stack() {
+  Machine& machine = *machine_;
+  machine.most_slots = limits::kFormat5StackSlots;
+  machine.most_calls = limits::kFormat5CallDepth;
+  if (machine.stack.size() > machine.most_slots + Machine::kStackSlack ||
+      machine.callers.size() > machine.most_calls) {
+    return fail("the saved machine does not fit the module or its limits");
+  }
+  return {};
+}
+
 uint64_t Instance::surcharges() const { return machine_->surcharges; }
 
 void Instance::charge_for_access(uint64_t address, uint64_t size) {

@@ -67,6 +67,9 @@ class Instance {
   void charge_for_moves();
   // Before it first runs: misses cost what they did in format 3. That is saved.
   void use_format3_cache();
+  // Before it runs: its stack has the lower limits of format 5. That is not saved. Fails if it was
+  // restored with a stack beyond them.
+  Result<> use_format5_stack();
 
   // Whether a memory.grow has been refused since this was last asked. That is not saved.
   bool take_refused_growth();

@@ -85,8 +85,10 @@ size_t Machine::table_entries() const {
 bool Machine::reserve_stack(size_t slots, size_t depth) {
   // Rounding up never passes a limit, so the steps need compare with what is allocated only.
   static_assert(std::has_single_bit(limits::kStackSlots) &&
-                std::has_single_bit(limits::kCallDepth));
-  if (slots > limits::kStackSlots || depth > limits::kCallDepth) return false;
+                std::has_single_bit(limits::kCallDepth) &&
+                std::has_single_bit(limits::kFormat5StackSlots) &&
+                std::has_single_bit(limits::kFormat5CallDepth));
+  if (slots > most_slots || depth > most_calls) return false;
 
   stack.resize(std::max(stack.size(), std::bit_ceil(slots) + kStackSlack));
   stack_end = stack.data() + stack.size() - kStackSlack;

@@ -112,6 +112,8 @@ struct Machine {
   const Cell* last_step;  // The one that last stopped at a safe point.
   std::unique_ptr<Survey> survey;
 
+  size_t most_slots = limits::kStackSlots;
+  size_t most_calls = limits::kCallDepth;
   bool has_refused_growth = false;
   bool charges_for_moves = false;
   uint64_t surcharges = 0;

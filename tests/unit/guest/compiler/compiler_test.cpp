@@ -8,6 +8,7 @@
 
 #include "../wasm/fixture.h"
 #include "common/base/files.h"
+#include "guest/binary/limits.h"
 #include "guest/binary/opcodes.h"
 #include "wasm_kit/engines.h"
 
@@ -195,16 +196,18 @@ TEST_F(MachineCode, AgreesWhileLinesAndPagesLeaveTheCacheAndTheMemoryGrows) {
 }
 
 TEST_F(MachineCode, RunsOutOfStackAtTheSameCall) {
+  constexpr Value kLastFit = limits::kCallDepth / 2 - 1;
   for (const int locals : {0, 15, 16, 100}) {
-    expect_engines_agree(fmt::format(R"((table funcref (elem $down))
+    expect_engines_agree(
+        fmt::format(R"((table funcref (elem $down))
         (func $down (export "main") (param i32) (result i32) (local {})
           (if (result i32) (local.get 0)
             (then (i32.add (call $across (i32.sub (local.get 0) (i32.const 1))) (local.get {})))
             (else (i32.const 0))))
         (func $across (param i32) (result i32)
           (call_indirect (param i32) (result i32) (local.get 0) (i32.const 0))))",
-                                     repeat("i32 ", locals), locals),
-                         {{"main", {100}}, {"main", {8191}}, {"main", {8192}}, {"main", {3}}});
+                    repeat("i32 ", locals), locals),
+        {{"main", {100}}, {"main", {kLastFit}}, {"main", {kLastFit + 1}}, {"main", {3}}});
   }
 }
 
