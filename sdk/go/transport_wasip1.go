@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
 )
@@ -25,6 +27,9 @@ func newTransport() http.RoundTripper { return transport{} }
 func (transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	body, err := readBody(request)
 	if err != nil {
+		return nil, err
+	}
+	if err := checkSendable(request); err != nil {
 		return nil, err
 	}
 	limit := limitOf(request)
@@ -71,6 +76,27 @@ func (transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		request = limit.passOn(request)
 	}
 	return responseOf(ended, request)
+}
+
+// The gateway takes Host from the URL, and sends no trailers.
+func checkSendable(request *http.Request) error {
+	// A reverse proxy keeps its client's Host. If that is the guest's name, Tercet made it up.
+	isMadeUp := request.RequestURI != "" && request.Host == os.Args[0]
+	if request.Host != "" && !isMadeUp && !isSameHost(request.Host, request.URL.Host, request.URL.Scheme) {
+		return fmt.Errorf("tercet: a call's Host is that of its URL, and cannot be %q: set Request.Host to \"\"", request.Host)
+	}
+	if len(request.Trailer) > 0 {
+		return errors.New("tercet: a call cannot have trailers")
+	}
+	return nil
+}
+
+func isSameHost(one, other, scheme string) bool {
+	usualPort := ":80"
+	if scheme == "https" {
+		usualPort = ":443"
+	}
+	return one == other || strings.EqualFold(strings.TrimSuffix(one, usualPort), strings.TrimSuffix(other, usualPort))
 }
 
 // net/url leaves a query's bytes as they are, and the host takes only ASCII.

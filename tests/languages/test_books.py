@@ -141,6 +141,26 @@ class InGo(Books, ClusterTest):
         self.open_shop("--env=TZ=America/New_York")
         self.assertEqual(self.ask("/new-year"), "2026-12-31T21:00:00-05:00")
 
+    def test_a_package_that_starts_before_the_sdk_has_the_zones_or_fails_aloud(self):
+        self.open_shop("--env=TZ=America/New_York", "--env=EARLY=1")
+        self.assertEqual(self.ask("/early-new-year"), "2027-01-01T00:00:00-05:00 Europe/Berlin <nil>")
+        without_overlay = BUILD / "languages/books-go-stock.wasm"
+        self.assertRefused(self.cluster.run("upgrade", "shop", without_overlay, check=False), "as it started")
+        wait_until("the log says why", lambda: "build with tercet/overlay" in self.cluster.run("logs", "shop").stdout)
+        self.cluster.run("upgrade", "shop", without_overlay, "--unset-env=EARLY")
+        self.assertEqual(self.ask("/new-year"), "2026-12-31T21:00:00-05:00")
+        self.assertRefused(self.cluster.run("upgrade", "shop", BUILD / "languages/stock-go.wasm", check=False), "Unset TZ")
+
+    def test_a_call_is_not_sent_with_another_host_than_it_names(self):
+        self.open_shop()
+        self.assertIn("Host", self.ask("/call-as", "sandbox.bank.example"))
+        self.ask("/proxy-as", "sandbox.bank.example", status=502)
+        self.assertEqual(self.partner.posts, [])
+        for host in ("", self.partner.origin.removeprefix("http://")):
+            self.assertEqual(self.ask("/call-as", host), "<nil>")
+        self.ask("/proxy-as", "itself")
+        self.assertEqual(len(self.partner.posts), 3)
+
     def test_local_time_is_utc_if_tz_names_no_zone(self):
         self.open_shop("--env=TZ=UTC0")
         self.assertEqual(self.ask("/new-year"), "2027-01-01T02:00:00Z")

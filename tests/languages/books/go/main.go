@@ -7,10 +7,13 @@ import (
 	"io"
 	"log"
 	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"strings"
 	"time"
 
+	"bookscheck/early"
 	"tercet"
 )
 
@@ -99,6 +102,20 @@ func serve(out http.ResponseWriter, request *http.Request) {
 		}
 	case "/new-year": // Only in Go.
 		reply.WriteString(time.Date(2027, 1, 1, 2, 0, 0, 0, time.UTC).Local().Format(time.RFC3339))
+	case "/early-new-year":
+		reply.WriteString(early.NewYear)
+	case "/call-as":
+		call, _ := http.NewRequest("POST", os.Getenv("PARTNER"), nil)
+		call.Host = body
+		_, failure := http.DefaultClient.Do(call)
+		fmt.Fprint(&reply, failure)
+	case "/proxy-as":
+		partner, _ := url.Parse(os.Getenv("PARTNER"))
+		request.Body = io.NopCloser(strings.NewReader(body))
+		if body != "itself" {
+			request.Host = body
+		}
+		httputil.NewSingleHostReverseProxy(partner).ServeHTTP(out, request)
 	default:
 		err = tercet.Transact(func(tx *tercet.Tx) error { return change(tx, &reply, path, body) })
 	}

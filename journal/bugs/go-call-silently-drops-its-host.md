@@ -1,0 +1,15 @@
+# A Go call silently dropped its Host
+
+Script: `go-call-silently-drops-its-host`. Found by: a model's outside check of 6b688480.
+
+**How it showed.** A call to a fixed address named its site in `Request.Host`. It reached the address's default site, with no error.
+
+**Cause.** The SDK's transport never read that field. A guest may not choose `Host`, since its allowed origins would then mean little.
+
+**Fix.** A call fails if its `Host` is not its URL's. So does one with trailers, which were dropped in the same way. A reverse proxy keeps its client's `Host`. That passes if it is the guest's bare name, which Tercet made up and no server could expect.
+
+C and Rust already got an error from the host. JavaScript drops the header, as Node's `fetch` does.
+
+**Test.** `test_a_call_is_not_sent_with_another_host_than_it_names`
+
+**Cost.** A reverse proxy in a guest with a host name must clear `Host`.
