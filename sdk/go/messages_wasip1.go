@@ -19,7 +19,22 @@ var errCutShort = errors.New("tercet: a reply's body does not have its Content-L
 // its upstream's body breaks off, and the part that it has would pass for a whole reply.
 var inServer = context.WithValue(context.Background(), http.ServerContextKey, &http.Server{})
 
-var blankRequest = (&http.Request{Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Body: http.NoBody}).WithContext(inServer)
+var blankRequest = http.Request{Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Body: http.NoBody}
+
+// A request's context knows the Host that its client sent: see checkSendable.
+type clientsHostKey struct{}
+
+type requestContext struct {
+	context.Context
+	host string
+}
+
+func (own *requestContext) Value(key any) any {
+	if key == (clientsHostKey{}) {
+		return own.host
+	}
+	return own.Context.Value(key)
+}
 
 type body struct{ bytes.Reader }
 
@@ -40,11 +55,13 @@ func readRequest(first []byte, rest socket) (*http.Request, error) {
 	// Each allocation costs a guest as much as several hundred bytes of one.
 	all := &struct {
 		request http.Request
+		context requestContext
 		url     url.URL
 		body    body
 		values  [8]string
-	}{request: *blankRequest}
+	}{context: requestContext{Context: inServer}}
 	request := &all.request
+	*request = *blankRequest.WithContext(&all.context)
 	line, lines := cutLine(string(first[:end]))
 	space := indexByte(line, ' ')
 	request.Method, request.RequestURI = line[:space], line[space+1:len(line)-len(" HTTP/1.1")]
@@ -55,7 +72,7 @@ func readRequest(first []byte, rest socket) (*http.Request, error) {
 		if name, value, lines = cutHeader(lines); name != "Host" {
 			spare = addHeader(request.Header, name, value, spare)
 		} else if !hasHost {
-			request.Host, hasHost = value, true
+			request.Host, all.context.host, hasHost = value, value, true
 		}
 		if name == "Content-Length" {
 			size, _ = strconv.Atoi(value)
