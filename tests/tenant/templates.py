@@ -6,6 +6,7 @@ bookings/ORDER. tests/languages runs this in the other languages.
 """
 
 import concurrent.futures
+import functools
 import math
 import os
 import pathlib
@@ -56,6 +57,12 @@ class Clients:
     def await_tickets(self):
         goal = len(self.with_status(200)) + 100
         wait_until("more tickets are issued", lambda: len(self.with_status(200)) >= goal)
+
+
+class StatusEcho(Outside.Handler):
+    def do_POST(self):
+        status = self.rfile.read(int(self.headers["Content-Length"]))
+        self.wfile.write(b"HTTP/1.1 %s X\r\nContent-Length: 0\r\n\r\n" % status)
 
 
 def number_in(reply):
@@ -187,6 +194,18 @@ class C(ClusterTest):
             back_at = time.monotonic()
             payers.await_more()
         self.check_payments(payers, bank, killed_at, back_at)
+
+    def test_a_payment_that_its_bank_calls_pending_is_not_approved(self):
+        bank = self.enterContext(Outside(is_held=None))
+        bank.RequestHandlerClass = StatusEcho
+        self.deploy_project(f"--allow-call {bank.origin} --env=BANK_URL={bank.origin}/")
+
+        def state_after(status):
+            state = self.post(f"/payments/{status}", str(status).encode()).json["state"]
+            return state != "pending" and state
+
+        states = [wait_until("it is booked", functools.partial(state_after, status)) for status in (201, 202, 204, 402)]
+        self.assertEqual(states, ["approved", "unknown", "approved", "declined"])
 
     def fill_store(self):
         """Until hardly a page is free."""

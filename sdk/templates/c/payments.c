@@ -60,7 +60,8 @@ void book(void) {
   const tercet_call_result* const result = &timer.result;
   // After any other answer the card may have been charged. Ask the bank before you try again.
   const char *state = "unknown", *status = "502";
-  if (result->status / 100 == 2) state = "approved", status = "200";
+  const bool is_pending = result->status == 202;
+  if (result->status / 100 == 2 && !is_pending) state = "approved", status = "200";
   if (result->status == 402) state = "declined", status = "402";
   if (result->outcome == TERCET_NOT_SENT) state = "not sent";
 

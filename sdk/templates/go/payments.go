@@ -62,7 +62,7 @@ func book(tx *tercet.Tx, timer tercet.Timer) error {
 	switch result := timer.Result; {
 	case result == nil: // An ordinary timer.
 		return nil
-	case result.Status/100 == 2:
+	case result.Status/100 == 2 && result.Status != http.StatusAccepted: // That means "pending".
 		state, status = "approved", "200"
 	case result.Status == http.StatusPaymentRequired:
 		state, status = "declined", "402"

@@ -34,7 +34,8 @@ export async function pay(order, request, env) {
 
 /** @param {import("tercet").CallResult} result */
 function verdictOf({ outcome, status }) {
-  if (status >= 200 && status < 300) return ["approved", "200"];
+  const isPending = status === 202;
+  if (status >= 200 && status < 300 && !isPending) return ["approved", "200"];
   if (status === 402) return ["declined", "402"];
   // After any other answer the card may have been charged. Ask the bank before you try again.
   return [outcome === "not-sent" ? "not sent" : "unknown", "502"];

@@ -38,7 +38,8 @@ pub fn pay(order: &str, body: &[u8]) -> Response {
 pub fn book(tx: &mut Transaction, timer: Timer) -> Result<(), StoreError> {
     let (state, status) = match timer.result {
         None => return Ok(()), // An ordinary timer.
-        Some(Outcome::Answered { response, .. }) if response.status / 100 == 2 => {
+        // 202 means "pending".
+        Some(Outcome::Answered { response, .. }) if matches!(response.status, 200..=201 | 203..=299) => {
             ("approved", "200")
         }
         Some(Outcome::Answered { response, .. }) if response.status == 402 => ("declined", "402"),
