@@ -8,6 +8,6 @@ Script: `javascript-sends-two-cookie-headers`. Found by: a model's outside check
 
 **Fix.** A plain call, a stored call and a webhook each leave with one line for each name. Go sends a line for each value natively too, and in C and Rust the program writes the lines.
 
-**Test.** `test_a_repeated_header_leaves_as_one_line_in_every_kind_of_call`
+**Test.** `test_every_kind_of_call_joins_a_repeated_header_and_names_no_encoding`
 
 **Cost.** Each call compares its headers' names with each other.

@@ -193,13 +193,14 @@ class JavaScript(ClusterTest):
         self.assertEqual(in_node, "row\n")
         self.assertEqual(self.await_reply("POST", "/evaluate", program).json, "row")
 
-    def test_a_repeated_header_leaves_as_one_line_in_every_kind_of_call(self):
+    def test_every_kind_of_call_joins_a_repeated_header_and_names_no_encoding(self):
         partner = self.enterContext(Merchant())
         self.cluster.run("upgrade", "app", "--allow-call", partner.origin)
         self.assertEqual(self.await_reply("POST", f"/repeatHeaders?url={partner.origin}/").status, 200)
         wait_until("all three have come", lambda: len(partner.posts) >= 3)
         for *_, headers in partner.posts:
             self.assertEqual([headers.get_all(name) for name in ("Cookie", "Accept")], [["route=2; session=abc"], ["a, b"]])
+            self.assertNotIn("own", headers.get("Accept-Encoding", ""))
 
     def test_an_answer_with_an_unknown_encoding_is_given_as_it_came(self):
         self.outside.RequestHandlerClass = OddlyEncodingHandler

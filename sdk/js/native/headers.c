@@ -207,7 +207,8 @@ NATIVE(without_reserved_headers) {
   return remove_lines(js, argv[0], reserved, sizeof reserved / sizeof reserved[0]);
 }
 
-// linesOfCall(lines): without the reserved headers, and with one line for each name.
+// linesOfCall(lines): without the reserved headers, and with one line for each name. It also leaves
+// Accept-Encoding out, since the gateway then decodes the answer, which no program here could.
 NATIVE(lines_of_call) {
   const JSValue allowed = without_reserved_headers(js, JS_UNDEFINED, 1, argv);
   BORROWED lines = borrow_string(js, allowed);
@@ -215,6 +216,7 @@ NATIVE(lines_of_call) {
   Builder joined = {js_malloc(js, lines.text.size + 1), 0};
   Line line, later;
   for (tercet_text rest = lines.text; take_line(&rest, &line);) {
+    if (same_name(line.name, TERCET_TEXT("accept-encoding"))) continue;
     if (has_line(tercet_text_of(joined.data, joined.size), line.name)) continue;
     append(&joined, tercet_text_of(line.whole.data, line.whole.size - strlen("\r\n")));
     for (tercet_text others = rest; take_line(&others, &later);) {

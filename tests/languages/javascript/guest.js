@@ -71,7 +71,7 @@ const paths = {
 
   async repeatHeaders(_, query) {
     const url = query.get("url");
-    const headers = [["Cookie", "route=2"], ["Accept", "a"], ["cookie", "session=abc"], ["accept", "b"]];
+    const headers = [["Cookie", "route=2"], ["Accept", "a"], ["cookie", "session=abc"], ["accept", "b"], ["Accept-Encoding", "own"]];
     await fetch(url, { method: "POST", headers });
     transact((tx) => {
       tx.sendWebhook(url, { headers });
