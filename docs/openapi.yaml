@@ -1739,6 +1739,7 @@ components:
 
     CallerToken:
       type: object
+      required: [token]
       properties:
         token: {type: string, minLength: 1}
         overlap: {type: boolean, description: The present token works on.}

@@ -37,7 +37,7 @@ class Zone {
 /** @type {Record<string, Zone>} */
 const parsedZones = {};
 
-/** @param {string} name */
+/** @param {string} name @returns {Zone} */
 export function zoneNamed(name) {
   const key = name.toLowerCase();
   if (!Object.hasOwn(zones, key)) unsupported(`timeZone: "${name}"`);

@@ -104,7 +104,7 @@ constexpr Rule renews_webhook_keys{Format::kSixth};
 constexpr Rule has_random_devices{Format::kSixth};
 // Under such settings a program's calls can nest more deeply: see guest/binary/limits.h.
 constexpr Rule has_deep_stacks{Format::kSixth};
-// An upgrade to such settings starts no program that would ignore TZ: see process/time_zone.h.
+// An upgrade to such settings starts no program that would ignore TZ: see lifecycle/time_zone.h.
 constexpr Rule checks_time_zones{Format::kSixth};
 
 // The room for ordinary keys grows with use: see key_room.h. It goes by the format of the state.

@@ -12,7 +12,7 @@
 
 #include "common/base/codec.h"
 #include "common/base/sanitizer.h"
-#include "guest/process/time_zone.h"
+#include "guest/lifecycle/time_zone.h"
 #include "guest/replica/replica.h"
 #include "guest/replica/state_export.h"
 #include "platform/os/child_process.h"
@@ -99,7 +99,7 @@ Result<CheckedModule> try_module(const CheckRequest& request, ByteView origin) {
         "out, or upgrade with --no-listen");
   }
   if (origin.empty())
-    TERCET_TRY(guest::check_time_zone(replica::module_of(**program), request.spec.env));
+    TERCET_TRY(replica::check_time_zone(replica::module_of(**program), request.spec.env));
   GuestSpec spec = request.spec;
   spec.program_size = replica::size_in_memory(**program);
   const size_t for_waiting_inputs = replica::room_lacking_for_export(origin, spec);

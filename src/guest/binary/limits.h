@@ -33,7 +33,7 @@ constexpr size_t kCells = 32 << 20;
 
 // Met while running.
 constexpr size_t kTableEntries = 1 << 17;  // Of all tables together.
-// Go's encoding/json takes data of 10,000 levels, and needs up to 8 calls and 60 slots for each.
+// Go's encoding/json takes data of 10,000 levels, and needs about 8 calls and 40 slots for each.
 constexpr size_t kStackSlots = 1 << 20;
 constexpr size_t kCallDepth = 1 << 18;  // As machine code, they take half of a thread's stack.
 constexpr size_t kFormat5StackSlots = 1 << 18;

@@ -1,4 +1,4 @@
-#include "guest/process/time_zone.h"
+#include "guest/lifecycle/time_zone.h"
 #include "common/base/format_rules.h"
 #include "unit/guest/replica/driver.h"
 #include "wasm_kit/text.h"
@@ -20,7 +20,7 @@ std::shared_ptr<const Program> program_with_data(std::string_view data) {
 
 TEST(TimeZone, IsRefusedOnlyWhereItMightBeIgnored) {
   const auto takes = [](std::string_view data, const std::vector<std::string>& env) {
-    return guest::check_time_zone(module_of(*program_with_data(data)), env).has_value();
+    return check_time_zone(module_of(*program_with_data(data)), env).has_value();
   };
   EXPECT_FALSE(takes("UTC", {"A=1", "TZ=Asia/Tokyo"}));
   EXPECT_FALSE(takes("UTC", {"TZ=UTC-9", "TERCET_READS_TZ=0"}));

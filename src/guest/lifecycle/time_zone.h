@@ -8,9 +8,9 @@
 #include "common/base/result.h"
 #include "guest/wasm/module.h"
 
-namespace tercet::guest {
+namespace tercet::replica {
 
 // Fails if `env` names another zone than UTC, and the module might pass UTC off as that zone.
 Result<> check_time_zone(const wasm::Module& module, const std::vector<std::string>& env);
 
-}  // namespace tercet::guest
+}  // namespace tercet::replica

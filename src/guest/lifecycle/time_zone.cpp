@@ -1,11 +1,11 @@
-#include "guest/process/time_zone.h"
+#include "guest/lifecycle/time_zone.h"
 
 #include <algorithm>
 #include <array>
 
 #include "guest/binary/definition.h"
 
-namespace tercet::guest {
+namespace tercet::replica {
 namespace {
 
 // Each library that gives a local time has the name of its only zone among its data. No optimiser
@@ -40,4 +40,4 @@ Result<> check_time_zone(const wasm::Module& module, const std::vector<std::stri
       kTenantsWord);
 }
 
-}  // namespace tercet::guest
+}  // namespace tercet::replica
