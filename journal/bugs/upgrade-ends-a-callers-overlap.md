@@ -10,4 +10,4 @@ Script: `upgrade-ends-a-callers-overlap`. Found by: a model's outside check of 6
 
 **Tests.** `TokenChange.OfAnUpgradeEndsNoOverlapOfItsOwnToken`, and `test_an_upgrade_neither_ends_an_overlap_of_tokens_nor_opens_a_closed_guest`.
 
-**Cost.** Two more members of the request, which a controller of 0.3.0 ignores.
+**Cost.** The request has two more members. A controller of 0.3.0 refuses them, so the command then asks again without them, and the bug remains until the controllers are upgraded.

@@ -4,6 +4,7 @@ import concurrent.futures
 
 from harness import fresh_key, request, wait_until, wasm
 from shops import ShopTest
+from test_rolling_upgrade import LAST_RELEASE
 
 
 class UpgradedTokens(ShopTest):
@@ -46,6 +47,12 @@ class UpgradedTokens(ShopTest):
             self.bank.answering.set()
             upgrade.result()
         wait_until("it is open", lambda: request("GET", url).status == 200)
+
+    def test_the_last_releases_controller_takes_an_upgrades_token(self):
+        cluster = self.start(nodes_build=LAST_RELEASE, hosts=3)
+        url = cluster.deploy("shop", "mirror", "--caller-token=former") + "/echo"
+        cluster.run("upgrade", "shop", "--caller-token=next")
+        wait_until("the new token works", lambda: request("GET", url, token="next").status == 200)
 
     def test_an_upgrade_that_fails_leaves_the_guest_guarded_and_says_by_which_token(self):
         cluster = self.start(hosts=3)

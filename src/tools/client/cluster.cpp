@@ -198,6 +198,17 @@ Result<api::GuestView> Cluster::deploy(const api::DeployRequest& deployment, Byt
 }
 
 // Its id makes it safe to repeat, so it outlasts the loss of a leader.
+Result<> Cluster::set_caller_token(const std::string& name,
+                                   const api::CallerTokenRequest& request) const {
+  const auto send = [&](const api::CallerTokenRequest& asked) {
+    return call(api::ApiVerb<Bytes>{verbs::kSetCallerToken}, name,
+                json::print_value(choices_of(asked), false));
+  };
+  Result<> sent = send(request);
+  if (sent || sent.error().message.find("unknown member") == std::string::npos) return sent;
+  return send({.token = request.token, .overlap = request.overlap});
+}
+
 Result<api::GuestView> Cluster::upgrade(const std::string& name, api::UpgradeRequest upgrade,
                                         ByteView wasm) const {
   constexpr uint16_t kUnauthorized = 401, kNotFound = 404, kOutcomeUnknown = 504;

@@ -66,6 +66,8 @@ class Cluster {
   // Returns once the new program has taken over. An empty `wasm` keeps the module.
   Result<api::GuestView> upgrade(const std::string& name, api::UpgradeRequest upgrade,
                                  ByteView wasm) const;
+  // A controller of 0.3.0 keeps neither an overlap nor a closed guest, whatever `request` says.
+  Result<> set_caller_token(const std::string& name, const api::CallerTokenRequest& request) const;
   Result<> stop(const std::string& name) const;
   // Returns a BackupFile, printed.
   Result<Bytes> back_up(const std::string& name) const;

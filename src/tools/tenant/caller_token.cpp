@@ -43,7 +43,7 @@ Result<std::string> change(const client::Cluster& cluster, const CallerTokenArgu
     return fmt::format("The callers of {} can now repeat what was sent with that token.",
                        options.name);
   }
-  TERCET_TRY(cluster.call(api::verbs::kSetCallerToken, options.name, {*token, options.overlap}));
+  TERCET_TRY(cluster.set_caller_token(options.name, {*token, options.overlap}));
   if (!options.overlap) return fmt::format("Only the new token works for {}.", options.name);
   return fmt::format(
       "The new token works for {0}. Once its callers use that, run `tercet caller-token {0} "

@@ -127,7 +127,7 @@ Result<> deploy_shards(const client::Cluster& cluster, const api::DeployRequest&
     const std::string name = Shard::name_of(service.name, number);
     done = service.caller_token.empty()
                ? cluster.call(api::verbs::kOpenToCallers, name)
-               : cluster.call(api::verbs::kSetCallerToken, name, {service.caller_token, false});
+               : cluster.set_caller_token(name, {service.caller_token, false});
   }
   if (done) return {};
   return fail(

@@ -76,9 +76,8 @@ Result<api::GuestView> upgrade_with_token(const client::Cluster& cluster, const 
   const std::optional<std::string>& token = request.caller_token;
   const bool opens = std::exchange(request.no_caller_token, false);
   if (token) {
-    TERCET_TRY(
-        cluster.call(api::verbs::kSetCallerToken, name,
-                     {.token = *token, .keeps_overlap = true, .keeps_closed = keeps_closed}));
+    TERCET_TRY(cluster.set_caller_token(
+        name, {.token = *token, .keeps_overlap = true, .keeps_closed = keeps_closed}));
   }
   const bool only_opens = opens && wasm.empty() && !request.force && !request.names_a_setting();
   Result<api::GuestView> guest =
