@@ -344,6 +344,11 @@ paths:
       summary: Let it take replicas again.
       operationId: undrainHost
       tags: [controller]
+      parameters:
+        - name: only
+          in: query
+          description: Changes nothing unless the drain is a roll's.
+          schema: {type: string, enum: [roll]}
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Refusal"}
@@ -719,7 +724,7 @@ paths:
       operationId: revokeNode
       tags: [controller]
       responses:
-        "204": {description: Done.}
+        "204": {description: "It is recorded. Each node says at `/v1/credentials/revoked/{id}` whether it is in force there."}
         default: {$ref: "#/components/responses/Refusal"}
 
   /v1/needed-nodes/{id}/revoked:
@@ -836,7 +841,7 @@ paths:
         "200":
           description: It is.
           content: {text/plain: {}}
-        "503": {$ref: "#/components/responses/Problem", description: It waits for etcd or for a leader.}
+        "503": {$ref: "#/components/responses/Problem", description: "It waits for etcd or for a leader, or it is stopping."}
         default: {$ref: "#/components/responses/Refusal"}
 
   /metrics:
@@ -872,6 +877,16 @@ paths:
         "200":
           description: "`tercet rotate` compares them with the operator's copy."
           content: {application/json: {schema: {$ref: "#/components/schemas/Credentials"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/credentials/revoked/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: Whether this node has shut that one out. `tercet revoke` waits until every node has.
+      operationId: checkRevocation
+      tags: [controller, gateway, host]
+      responses:
+        "204": {description: "It has. If not, it answers 409 and reads the list from etcd again."}
         default: {$ref: "#/components/responses/Refusal"}
 
   /v1/routes:
@@ -1409,7 +1424,7 @@ components:
 
     Shard:
       type: [object, "null"]
-      description: The guest is named SERVICE.NUMBER, and the headers of its key_scope choose the shard of a request to SERVICE.
+      description: The guest is named SERVICE.NUMBER, and the headers of its key_scope choose the shard of a request to SERVICE. A new shard is deployed with no caller_token, and is closed to clients and other guests until its token is set or removed.
       properties:
         service: {type: string}
         number: {type: integer}

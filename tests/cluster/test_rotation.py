@@ -225,6 +225,30 @@ class AdminPorts(RotationTest):
         cluster.run("backup", "shop", cluster.folder / "shop.backup")
 
 
+class Clients(RotationTest):
+    def test_one_that_trusts_the_default_certificate_outlasts_a_new_authority(self):
+        cluster = self.start(hosts=3, gateways=1, archivers=0, client_tls=True)
+        authority = cluster.folder / "credentials/ca.crt"
+
+        def shown_to(trust, gateway):
+            place = urllib.parse.urlsplit(cluster.nodes[gateway]["url"])
+            with trust.wrap_socket(socket.create_connection((place.hostname, place.port), PATIENCE),
+                                   server_hostname=place.hostname) as link:
+                return link.getpeercert()["issuer"]
+
+        for gateways in (2, 3):
+            former = ssl.create_default_context(cafile=authority)
+            former.verify_flags |= ssl.VERIFY_X509_STRICT
+            issuer = shown_to(former, "g1")
+            self.rotate("authority")
+            cluster.up(gateways=gateways)
+            wait_until("g1 shows a new certificate", lambda former=former, issuer=issuer: shown_to(former, "g1") != issuer)
+            for gateway in cluster.ids("g"):
+                wait_until(f"{gateway} does too", lambda former=former, gateway=gateway:
+                           shown_to(former, gateway) == shown_to(former, "g1"))
+                shown_to(ssl.create_default_context(cafile=authority), gateway)
+
+
 class Revocation(RotationTest):
     def test_a_revoked_host_loses_its_links_and_stays_out_across_restarts_and_a_new_leader(self):
         cluster = self.start(hosts=5, controllers=2)
@@ -254,6 +278,34 @@ class Revocation(RotationTest):
         self.assertRefused(tercet("credentials", "--dir", cluster.folder / "credentials", "--node=host:h1@m", check=False), "revoked")
         self.rotate("certificates")
         self.assertEqual((thief.files / "node.crt").read_text(), (cluster.folder / "credentials/nodes/h1/node.crt").read_text())
+
+    def test_it_names_a_node_that_is_cut_off_from_etcd_and_none_that_has_ended(self):
+        cluster = self.start(hosts=3)
+        cluster.kill("h3")
+        cluster.run("inject", "g1", "--cut-etcd")
+        refused = cluster.run("revoke", "stolen", "--force", check=False)
+        self.assertRefused(refused, "stolen is revoked, but", "g1: ")
+        self.assertNotIn("h3", refused.stderr)
+        cluster.run("inject", "g1", "--clear")
+        cluster.run("revoke", "stolen", "--force")
+        url = cluster.nodes["g1"]["admin_url"] + "/v1/credentials/revoked/stolen"
+        self.assertEqual(request("GET", url, token=cluster.token).status, 204)
+
+    def test_a_rotation_that_gave_a_node_its_key_is_followed_by_one_that_shuts_it_out(self):
+        cluster = self.start(hosts=3, gateways=2)
+        credentials = cluster.folder / "credentials"
+        shutil.copy(cluster.file, credentials)
+        self.assertEqual(self.rotate("authority", folder=credentials)["step"], 1)
+        cluster.kill("e1")
+        cluster.up()
+        self.assertEqual(self.rotate("authority", folder=credentials)["step"], 2)
+        shutil.copy(credentials / "cluster.json", cluster.file)
+        thief = Intruder(cluster, "g2")
+        cluster.ended.add("g2")
+        cluster.run("revoke", "g2")
+        self.assertTrue(thief.reads_etcd(self.port("e1")))
+        self.assertTrue(self.rotate("authority")["finished"])
+        self.assertFalse(thief.reads_etcd(self.port("e1")))
 
     def test_the_leader_and_a_gateway_can_be_revoked_but_not_the_last_controller(self):
         cluster = self.start(hosts=3, gateways=2, controllers=2)

@@ -12,6 +12,7 @@
 #include "controller/commands/stopper.h"
 #include "controller/reconcile/gateway_reconciler.h"
 #include "controller/reconcile/seat_reconciler.h"
+#include "controller/reconcile/token_waiters.h"
 #include "controller/recovery/kept_replicas.h"
 #include "controller/recovery/quarantine.h"
 
@@ -38,6 +39,7 @@ class CommandHandler {
     Quarantine& quarantine;
     Register& records;
     const ArchiverSets& archivers;
+    TokenWaiters& token_waiters;
   };
 
   CommandHandler(const cluster::Context& context, const Parts& parts)

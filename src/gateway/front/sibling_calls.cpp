@@ -9,6 +9,7 @@
 #include "common/exchange/problems.h"
 #include "common/exchange/siblings.h"
 #include "common/exchange/unsent_call.h"
+#include "common/exchange/untrusted_url.h"
 #include "common/model/caller_identity.h"
 #include "common/model/shard_choice.h"
 #include "common/model/token_mark.h"
@@ -31,6 +32,7 @@ class SiblingCalls::SiblingCall {
         guest_(caller.id),
         is_caller_restored_(caller.archive.value.restored_as != RestoredAs::kNothing),
         tenant_(caller.tenant),
+        shard_(caller.shard.value),
         callee_(std::move(callee)),
         handler_(std::move(handler)),
         may_have_arrived_(handler_.inherited) {}
@@ -58,7 +60,8 @@ class SiblingCalls::SiblingCall {
     http::append_header(headers, "Tercet-Caller", caller.name);
     http::append_end_to_end(headers, request.headers, [](const http::Header& header) {
       return header.is("host") || header.is(kCallerHeader) || header.is(kFirstSentHeader) ||
-             is_client_origin(header) || is_await_header(header.name);
+             header.is(kUntrustedUrlHeader) || is_client_origin(header) ||
+             is_await_header(header.name);
     });
     Bytes target(net::split_url(request.target).target);
     if (!target.starts_with('/')) target.insert(0, "/");
@@ -130,6 +133,10 @@ class SiblingCalls::SiblingCall {
       return give_up();
     }
     missing_since_.reset();
+    // The shards of one service stand or fall together, and may need each other to start.
+    if (is_unopened_shard(*callee.spec) &&
+        !(shard_ && shard_->is_beside(*callee.spec->shard.value)))
+      return send_again("the deployment of " + callee_ + " has not ended");
     if (may_have_arrived_ && is_a_namesake(*callee.spec)) return end_at_a_namesake();
     if (may_have_arrived_ &&
         owner_.loop_.wall_time() - made_ >= repeat_window(request, *callee.spec))
@@ -270,6 +277,7 @@ class SiblingCalls::SiblingCall {
   const GuestId guest_;
   const bool is_caller_restored_;
   const std::string tenant_;
+  const std::optional<Shard> shard_;  // The caller's.
   const std::string callee_;
   const gateway::CallHandler handler_;
   std::optional<RealTime> missing_since_;  // The callee has not been listed since then.

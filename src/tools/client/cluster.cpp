@@ -256,8 +256,9 @@ Result<Bytes> Cluster::back_up(const std::string& name) const {
   Bytes file;
   file.reserve(parcel->size);
   for (size_t offset = 0; offset < parcel->size; offset += api::Parcel::kPieceSize) {
+    // On a slow link a piece takes long, and only this leader has it. See node::Transfers.
     const Result<Bytes> piece =
-        call(verbs::kDownloadPiece, fmt::format("{}.{}", parcel->id, offset));
+        call(verbs::kDownloadPiece, fmt::format("{}.{}", parcel->id, offset), {}, kLeaderTimeout);
     TERCET_TRY(piece);
     file += *piece;
   }
@@ -310,9 +311,11 @@ std::vector<Readiness> Cluster::health(const std::vector<api::NodeView>& nodes) 
   for (const api::NodeView& node : nodes) questions.push_back(question_for(node, "GET", "/health"));
   std::vector<Readiness> health;
   for (const Result<ApiResponse>& answer : messenger_.converse().ask_all(questions, kNodeTimeout)) {
-    health.push_back(!answer               ? Readiness::kSilent
-                     : answer->succeeded() ? Readiness::kReady
-                                           : Readiness::kAlive);
+    const Result<Bytes> outcome = answer.and_then(&ApiResponse::outcome);
+    health.push_back(!answer                                           ? Readiness::kSilent
+                     : outcome                                         ? Readiness::kReady
+                     : outcome.error().message == api::kNodeIsStopping ? Readiness::kStopping
+                                                                       : Readiness::kAlive);
   }
   return health;
 }
@@ -328,6 +331,14 @@ std::vector<Result<api::CredentialsView>> Cluster::credentials(
         answer.and_then(&ApiResponse::outcome).and_then(json::parse<api::CredentialsView>));
   }
   return views;
+}
+
+std::vector<Result<ApiResponse>> Cluster::ask_about_revocation(
+    const std::vector<api::NodeView>& nodes, const std::string& revoked) const {
+  const std::string path = "/v1/credentials/revoked/" + percent_encoded(revoked);
+  std::vector<Question> questions;
+  for (const api::NodeView& node : nodes) questions.push_back(question_for(node, "GET", path));
+  return messenger_.converse().ask_all(questions, kNodeTimeout);
 }
 
 Result<> Cluster::inject(const api::NodeView& node, const api::FaultRequest& fault) const {

@@ -1,4 +1,5 @@
 #include "cluster/api/names.h"
+#include "cluster/records/token_not_in_force.h"
 #include "common/base/files.h"
 #include "tools/command/common.h"
 #include "tools/tenant/commands.h"
@@ -75,17 +76,21 @@ Result<api::GuestView> upgrade_with_token(const client::Cluster& cluster, const 
                                           bool keeps_closed) {
   const std::optional<std::string>& token = request.caller_token;
   const bool opens = std::exchange(request.no_caller_token, false);
-  if (token) {
-    TERCET_TRY(cluster.set_caller_token(
-        name, {.token = *token, .keeps_overlap = true, .keeps_closed = keeps_closed}));
-  }
+  const Result<> set =
+      token ? cluster.set_caller_token(
+                  name, {.token = *token, .keeps_overlap = true, .keeps_closed = keeps_closed})
+            : Result<>();
+  // The gateway that carries out the upgrade has the token, which was stored before it.
+  if (!set && set.error().message.find(tercet::cluster::kTokenIsOnlyStored) == std::string::npos)
+    return tl::unexpected(set.error());
   const bool only_opens = opens && wasm.empty() && !request.force && !request.names_a_setting();
   Result<api::GuestView> guest =
       only_opens ? cluster.guest(name) : cluster.upgrade(name, request, wasm);
   if (!guest) {
-    return fail("{}{}{}", harmless(guest.error().message),
-                token ? ". The callers' token that you gave is in force all the same" : "",
-                token && keeps_closed ? ", unless the guest is closed to callers" : "");
+    if (!token) return fail("{}", harmless(guest.error().message));
+    return fail("{}. The callers' token that you gave is {}{}", harmless(guest.error().message),
+                set ? "in force all the same" : "stored, but may not be in force yet",
+                keeps_closed ? ", unless the guest is closed to callers" : "");
   }
   if (!opens) return guest;
   if (const auto opened = cluster.call(api::verbs::kOpenToCallers, name); !opened) {

@@ -11,12 +11,15 @@ namespace {
 TEST(CallRepeats, AreSafeByMethodByTheGuestsKeyOrByDeclaration) {
   const GuestSpec spec{.idempotent_origins = {{"HTTPS://Keyed.test:443=Request-Id"}}};
   for (const char* method : {"GET", "HEAD", "OPTIONS", "PUT", "DELETE"})
-    EXPECT_TRUE(may_send_again(spec, {method, "https://bank.test/"})) << method;
+    EXPECT_TRUE(may_send_again(spec, AllowedOrigins(spec), {method, "https://bank.test/"}))
+        << method;
   for (const char* method : {"POST", "PATCH", "get", "CHARGE"}) {
-    EXPECT_FALSE(may_send_again(spec, {method, "https://bank.test/", "Request-Id: 1\r\n"}));
-    EXPECT_FALSE(may_send_again(spec, {method, "http://keyed.test/"}));
-    EXPECT_TRUE(may_send_again(spec, {method, "https://keyed.test/pay"}));
-    EXPECT_TRUE(may_send_again(spec, {method, "https://bank.test/", "idempotency-key: 1\r\n"}));
+    EXPECT_FALSE(may_send_again(spec, AllowedOrigins(spec),
+                                {method, "https://bank.test/", "Request-Id: 1\r\n"}));
+    EXPECT_FALSE(may_send_again(spec, AllowedOrigins(spec), {method, "http://keyed.test/"}));
+    EXPECT_TRUE(may_send_again(spec, AllowedOrigins(spec), {method, "https://keyed.test/pay"}));
+    EXPECT_TRUE(may_send_again(spec, AllowedOrigins(spec),
+                               {method, "https://bank.test/", "idempotency-key: 1\r\n"}));
   }
 }
 
@@ -25,12 +28,13 @@ TEST(CallRepeats, HaveExactlyOneKeyInTheDeclaredHeader) {
   for (Bytes headers : {"Request-Id: \r\n", "request-id:\r\nRequest-Id: \r\n"}) {
     const Bytes given = headers;
     const Call call{1s, {"POST", "https://bank.test/", given}, {1, 2}};
-    EXPECT_TRUE(may_send_again(spec, call.request));
-    add_call_keys(spec, call, headers);
+    EXPECT_TRUE(may_send_again(spec, AllowedOrigins(spec), call.request));
+    add_call_keys(AllowedOrigins(spec), call, headers);
     EXPECT_EQ(http::find_header(headers, "request-id"), "00000000-0000-4002-8000-000000000001");
   }
   EXPECT_FALSE(
-      may_send_again(spec, {"POST", "https://bank.test/", "Request-Id: 1\r\nRequest-Id: 2\r\n"}));
+      may_send_again(spec, AllowedOrigins(spec),
+                     {"POST", "https://bank.test/", "Request-Id: 1\r\nRequest-Id: 2\r\n"}));
 }
 
 TEST(CallRepeats, AreNotSafeByADeclarationThatCameAfterTheCall) {
@@ -39,10 +43,13 @@ TEST(CallRepeats, AreNotSafeByADeclarationThatCameAfterTheCall) {
   next.idempotent_origins = {{"https://bank.test=Request-Id"}};
   spec = upgraded(upgraded(spec, next, VirtualTime(5s)), next, VirtualTime(9s));
   for (const char* headers : {"", "Idempotency-Key: 1\r\n"}) {
-    EXPECT_FALSE(may_send_again(spec, {"POST", "https://bank.test/", headers}, VirtualTime(4s)));
-    EXPECT_TRUE(may_send_again(spec, {"POST", "https://bank.test/", headers}, VirtualTime(5s)));
+    EXPECT_FALSE(may_send_again(spec, AllowedOrigins(spec), {"POST", "https://bank.test/", headers},
+                                VirtualTime(4s)));
+    EXPECT_TRUE(may_send_again(spec, AllowedOrigins(spec), {"POST", "https://bank.test/", headers},
+                               VirtualTime(5s)));
   }
-  EXPECT_TRUE(may_send_again(spec, {"GET", "https://bank.test/"}, VirtualTime(4s)));
+  EXPECT_TRUE(
+      may_send_again(spec, AllowedOrigins(spec), {"GET", "https://bank.test/"}, VirtualTime(4s)));
 }
 
 TEST(CallRepeats, AFailureIsTheOutcomeOnlyOfAReadOrAsAReplay) {

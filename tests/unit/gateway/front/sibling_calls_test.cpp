@@ -4,6 +4,7 @@
 
 #include "common/exchange/problems.h"
 #include "common/exchange/siblings.h"
+#include "common/model/shard_choice.h"
 #include "gateway/front/call_target.h"
 #include "sim/fakes/world.h"
 
@@ -139,6 +140,28 @@ TEST_F(SiblingCallsTest, AWebhookGoesToANewDeploymentThatCannotHaveHadIt) {
   EXPECT_EQ(result.value().status, 200);
 }
 
+TEST_F(SiblingCallsTest, AShardIsCalledOnlyByItsOwnServiceUntilItIsOpened) {
+  callee.name = "books";
+  callee.shard = {Shard{"service", 0, 2, "salt"}};
+  callee.caller_token_hash = token_hash_until_opened(*callee.shard.value);
+  place(1s);
+  pass(2s);
+  EXPECT_TRUE(keys.empty());
+  EXPECT_EQ(result.value().headers, "Tercet-Not-Sent: true\r\n");
+
+  shop.shard = {Shard{"service", 1, 2, "salt"}};
+  place();
+  EXPECT_EQ(keys.size(), 1u);
+  reply({200});
+
+  shop.shard = {Shard{"another", 1, 2, "pepper"}};
+  place();
+  EXPECT_EQ(keys.size(), 1u);
+  callee.caller_token_hash = kClosedToCallers;
+  pass(1s);
+  EXPECT_EQ(keys.size(), 2u);
+}
+
 TEST_F(SiblingCallsTest, ACalleeOfFormat5GetsNoRepeatBeyondItsKeysLifetime) {
   callee.format = Format::kFifth;
   callee.key_lifetime = 30s;
@@ -225,7 +248,9 @@ TEST(CallTarget, IsPrivateOrASiblingOnlyIfARuleNamesIt) {
       .format = Format::kFourth,
       .allowed_calls = {"http://*", "http://bank.test", "http://own.test", "http://books.tercet"}};
   spec.calls.value.public_only = {"http://own.test"};
-  const auto target = [&](ByteView url) { return target_of(spec, {"GET", url}); };
+  const auto target = [&](ByteView url) {
+    return target_of(spec, AllowedOrigins(spec), {"GET", url});
+  };
   EXPECT_FALSE(target("http://bank.test/").value().path.is_public_only);
   EXPECT_TRUE(target("http://own.test/").value().path.is_public_only);
   EXPECT_TRUE(target("http://shop.test/").value().path.is_public_only);
