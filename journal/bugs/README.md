@@ -20,13 +20,9 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [Bursts that are repeated after a 503 keep a guest's limit](retried-bursts-keep-a-limit.md): all that was refused comes back together.
 - [A late crash halts a stock Go server](late-crash-halts-a-stock-go-server.md): a restart by default would empty a ledger in memory.
 - [Limits that stand](limits-that-stand.md): those that were known before.
-- [A failed deployment of shards drops a call that a shard has answered](a-failed-deployment-of-shards-drops-a-call.md)
 - [A gateway that alone cannot reach the archivers keeps its guests](a-gateway-cut-from-the-archivers-keeps-its-guests.md)
 - [A stored call's result, or a feed, turns a crash into a halt](a-stored-result-or-a-feed-makes-a-crash-final.md)
-- [Under an old etcd, the repeat of a payment gets 404 or 401](an-old-etcd-says-404-to-a-paid-repeat.md)
-- [An etcd of format 5 revives a guest whose stop is forgotten](an-etcd-of-format-5-revives-a-forgotten-stop.md)
 - [A clean stop is restored as short](a-clean-stop-is-restored-as-short.md)
-- [C without the header ignores TZ](c-without-the-header-ignores-tz.md)
 - [A failed transaction poisons a shared queue](a-failed-transaction-poisons-a-queue.md)
 - [One new declaration ends all repeats after a restore](one-declaration-ends-all-repeats.md)
 - [An exact restore drops a setting that was given again](exact-restore-drops-what-was-given-again.md)
@@ -35,14 +31,13 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [A lost zone under load starts a storm](a-lost-zone-under-load-starts-a-storm.md)
 - [A stalled gateway leaves an input's timing to two replicas](a-stalled-gateway-leaves-timing-to-two.md)
 - [A hashed key passes for a UUIDv7](a-hashed-key-passes-for-a-uuid.md)
+- [Restart on crash lets an upgrade empty a ledger](restart-on-crash-lets-an-upgrade-empty-a-ledger.md)
+- [Wrong calendars at a restart fire timers early](wrong-calendars-at-a-restart-fire-timers-early.md)
 
 ## Mended in part
 
 - [An injected cut between a gateway and an archiver cut nothing](an-injected-cut-cut-nothing.md)
 - [An older controller won the election](an-older-controller-won-the-election.md)
-- [Nested JSON crashed a Go guest](nested-json-crashed-a-go-guest.md)
-- [A restored namesake took a sibling's repeat](restored-namesake-took-a-repeat.md)
-- [A restored shard took a token that its service had withdrawn](restored-shard-takes-a-withdrawn-token.md)
 - [Parking let a gateway cut the only other copy of some inputs](parking-let-a-gateway-cut-its-log.md): two lost disks then cost them. They still do after a very long pause, or after an early snapshot and a change of gateway.
 - [A gateway that was cut from the hosts](a-gateway-cut-from-the-hosts.md) was the first choice for the next guest, and kept those that it could not start or repair. It still pauses its guests for 4 s.
 - [Noise halves an honest heavy guest](noise-halves-a-heavy-guest.md): one stall counted as dozens. It still can if one host has most of the noise.
@@ -70,6 +65,7 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [Silent bystanders held every reply for 0.6 s](silent-bystanders-held-every-reply.md)
 - [Stalls replaced healthy replicas](stalls-replaced-healthy-replicas.md)
 - [A webhook carried its guest's identity](a-webhook-carried-its-guests-identity.md)
+- [Stalled origins held back a large result](stalled-origins-hold-back-a-large-result.md)
 
 ## Disks and memory
 
@@ -416,6 +412,48 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [Long settings wedged every leader](long-settings-wedged-every-leader.md)
 - [Many origins slowed the gateway](many-origins-slowed-the-gateway.md)
 - [Refused origins deposed the leader](refused-origins-deposed-the-leader.md)
+- [A failed deployment dropped a shard's answer](a-failed-deployment-dropped-a-shards-answer.md)
+- [A failed restore to an earlier time started a stopped guest](a-failed-until-started-a-stopped-guest.md)
+- [A brief twin silenced a host for good](brief-twin-silences-a-host-for-good.md)
+- [An etcd learner kept a node from starting](etcd-learner-keeps-a-node-from-starting.md)
+- [A Forwarded header in capitals passed the filter](forwarded-in-capitals-passed-the-filter.md)
+- [A frozen seat held up a backup](frozen-seat-holds-up-a-backup.md)
+- [A Go call silently dropped its Host](go-call-silently-drops-its-host.md)
+- [A Go client's download killed its payments](go-clients-download-kills-its-payments.md)
+- [A Go package started in the wrong zone](go-package-starts-in-the-wrong-zone.md)
+- [A Go client's timeouts broke its shared HTTP/2 connection](go-timeouts-broke-a-shared-connection.md)
+- [A hung disk of etcd hid a revocation](hung-etcd-disk-hides-a-revocation.md)
+- [JavaScript's functions all read alike](javascript-functions-all-read-alike.md)
+- [JavaScript lacked zones that Node has](javascript-lacks-zones-that-node-has.md)
+- [JavaScript sent two Cookie headers](javascript-sends-two-cookie-headers.md)
+- [JavaScript sorted ties otherwise than Node](javascript-sorts-ties-otherwise.md)
+- [A stored call's result stayed compressed in JavaScript](javascript-stored-result-stayed-compressed.md)
+- [The manifest overruled the command line](manifest-overrules-the-command-line.md)
+- [One object in cold storage blocked every restore](one-object-in-cold-storage-blocks-every-restore.md)
+- [One tenant's restores took the archivers](one-tenants-restores-took-the-archivers.md)
+- [The package did not depend on ca-certificates](package-lacked-ca-certificates.md)
+- [The proxy was given only the first address](proxy-is-given-only-the-first-address.md)
+- [A renamed crate upgraded to old code](renamed-crate-upgrades-to-old-code.md)
+- [A renamed guest's stolen token came back](renamed-guests-stolen-token-comes-back.md)
+- [A roll undid the operator's drain](roll-undoes-the-operators-drain.md)
+- [A roll waited for an old archiver for ever](roll-waited-for-an-old-archiver.md)
+- [SIGHUP killed a gateway with no handover](sighup-killed-a-gateway.md)
+- [A silent name server prolonged a failover](silent-name-server-prolongs-a-failover.md)
+- [A slow link never got a backup](slow-link-never-gets-a-backup.md)
+- [A stopping gateway dropped a request that had begun](stopping-gateway-drops-a-request-that-has-begun.md)
+- [A stray byte failed the next GET](stray-byte-fails-the-next-get.md)
+- [The templates booked a pending payment as approved](template-booked-a-pending-payment-as-approved.md)
+- [An unfinished rotation kept a revoked key](unfinished-rotation-keeps-a-revoked-key.md)
+- [`up` after an interrupted `down` left no gateway](up-after-an-interrupted-down-leaves-no-gateway.md)
+- [An upgrade ended an overlap of callers' tokens](upgrade-ends-a-callers-overlap.md)
+- [A withdrawn token paid at a gateway that was cut off](withdrawn-token-pays-at-a-cut-off-gateway.md)
+- [A failed deployment of shards drops a call that a shard has answered](a-failed-deployment-of-shards-drops-a-call.md)
+- [Under an old etcd, the repeat of a payment got 404 or 401](an-old-etcd-says-404-to-a-paid-repeat.md)
+- [An etcd of format 5 revived a guest whose stop was forgotten](an-etcd-of-format-5-revives-a-forgotten-stop.md)
+- [C without the header ignored TZ](c-without-the-header-ignores-tz.md)
+- [Nested JSON crashed a Go guest](nested-json-crashed-a-go-guest.md)
+- [A restored namesake took a sibling's repeat](restored-namesake-took-a-repeat.md)
+- [A restored shard took a token that its service had withdrawn](restored-shard-takes-a-withdrawn-token.md)
 
 ## Bugs of 7e8ce1c3
 
