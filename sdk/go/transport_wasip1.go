@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
 )
@@ -25,6 +26,9 @@ func newTransport() http.RoundTripper { return transport{} }
 func (transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	body, err := readBody(request)
 	if err != nil {
+		return nil, err
+	}
+	if err := checkSendable(request); err != nil {
 		return nil, err
 	}
 	limit := limitOf(request)
@@ -71,6 +75,27 @@ func (transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		request = limit.passOn(request)
 	}
 	return responseOf(ended, request)
+}
+
+// The gateway takes Host from the URL, and sends no trailers.
+func checkSendable(request *http.Request) error {
+	// A reverse proxy keeps its client's Host. That names this guest, and the program did not choose it.
+	isClients := request.RequestURI != "" && request.Context().Value(clientsHostKey{}) == request.Host
+	if request.Host != "" && !isClients && !isSameHost(request.Host, request.URL.Host, request.URL.Scheme) {
+		return fmt.Errorf("tercet: a call's Host is that of its URL, and cannot be %q: set Request.Host to \"\"", request.Host)
+	}
+	if len(request.Trailer) > 0 {
+		return errors.New("tercet: a call cannot have trailers")
+	}
+	return nil
+}
+
+func isSameHost(one, other, scheme string) bool {
+	usualPort := ":80"
+	if scheme == "https" {
+		usualPort = ":443"
+	}
+	return one == other || strings.EqualFold(strings.TrimSuffix(one, usualPort), strings.TrimSuffix(other, usualPort))
 }
 
 // net/url leaves a query's bytes as they are, and the host takes only ASCII.

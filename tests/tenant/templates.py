@@ -6,6 +6,7 @@ bookings/ORDER. tests/languages runs this in the other languages.
 """
 
 import concurrent.futures
+import functools
 import math
 import os
 import pathlib
@@ -58,6 +59,12 @@ class Clients:
         wait_until("more tickets are issued", lambda: len(self.with_status(200)) >= goal)
 
 
+class StatusEcho(Outside.Handler):
+    def do_POST(self):
+        status = self.rfile.read(int(self.headers["Content-Length"]))
+        self.wfile.write(b"HTTP/1.1 %s X\r\nContent-Length: 0\r\n\r\n" % status)
+
+
 def number_in(reply):
     return int(reply.body.removeprefix(b"Ticket "))
 
@@ -74,6 +81,8 @@ class C(ClusterTest):
     snprintf(more, sizeof more, "%s1", count.data);
     tercet_put(key_of("bookings", timer.name), tercet_string(more));
     char outcome[32];""")]
+    # A change that puts "Voucher" into the module, by a way that a Makefile might not follow.
+    FAR_EDITS = [("sdk/tercet.h", "#define TERCET_H", '#define TERCET_H\n__attribute__((weak, export_name("Voucher"))) void voucher(void) {}')]
 
     @classmethod
     def setUpClass(cls):
@@ -186,6 +195,18 @@ class C(ClusterTest):
             payers.await_more()
         self.check_payments(payers, bank, killed_at, back_at)
 
+    def test_a_payment_that_its_bank_calls_pending_is_not_approved(self):
+        bank = self.enterContext(Outside(is_held=None))
+        bank.RequestHandlerClass = StatusEcho
+        self.deploy_project(f"--allow-call {bank.origin} --env=BANK_URL={bank.origin}/")
+
+        def state_after(status):
+            state = self.post(f"/payments/{status}", str(status).encode()).json["state"]
+            return state != "pending" and state
+
+        states = [wait_until("it is booked", functools.partial(state_after, status)) for status in (201, 202, 204, 402)]
+        self.assertEqual(states, ["approved", "unknown", "approved", "declined"])
+
     def fill_store(self):
         """Until hardly a page is free."""
         number, size = 0, 512_000
@@ -218,6 +239,25 @@ class C(ClusterTest):
         self.assertEqual(counts, (200, ["1"] * len(payers.payments)))
         self.assertTrue(unknown)
         print(f"All {len(payers.payments)} payments were booked once, {len(unknown)} as unknown. The bank had {sum(unknown)} of those.")
+
+    def test_make_never_hands_on_what_an_earlier_build_left(self):
+        def make(target):
+            return subprocess.run(["make", target], cwd=self.project, capture_output=True, text=True)
+
+        def edit(name, old, new):
+            file = self.project / name
+            text = file.read_text()
+            self.assertIn(old, text)
+            self.addCleanup(file.write_text, text)
+            file.write_text(text.replace(old, new, 1))
+
+        self.make("tickets.wasm")
+        for change in self.FAR_EDITS:
+            edit(*change)
+        self.make("tickets.wasm")
+        self.assertIn(b"Voucher", (self.project / "tickets.wasm").read_bytes())
+        edit("Makefile", "NAME := tickets", "NAME := vouchers")
+        self.assertIn("tercet.toml names tickets.wasm", make("upgrade").stderr)
 
     def test_its_upgrades_do_not_overlap_since_a_lock_would_not_hold(self):
         self.assertFalse(tomllib.loads((self.project / "tercet.toml").read_text()).get("overlap"))
