@@ -123,6 +123,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [An archive that ages](an-archive-that-ages.md): bundles of stopped guests, and a copy in S3 that follows only what changes.
 - [Following the archive's pace](the-archives-pace.md): why a window served all or nothing, and what still falls over on a full disk.
 - [The register under a month of churn](the-register-under-churn.md): pages for past guests, digests in place of whole copies, and what a month still costs.
+- [Cuts in the register](cuts-in-the-register.md): how two copies that went on from one are told apart, and merged.
 
 ## Placement and control
 

@@ -454,6 +454,10 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [Nested JSON crashed a Go guest](nested-json-crashed-a-go-guest.md)
 - [A restored namesake took a sibling's repeat](restored-namesake-took-a-repeat.md)
 - [A restored shard took a token that its service had withdrawn](restored-shard-takes-a-withdrawn-token.md)
+- [A later copy of the register was overwritten](a-later-copy-of-the-register-was-overwritten.md)
+- [An archiver's early replacement blocked stops](an-early-replacement-blocked-stops.md)
+- [A lost site's folders of the last release were never read](folders-of-the-last-release-were-never-read.md)
+- [Two merged registers hid each other's packed withdrawals](merged-registers-hid-packed-withdrawals.md)
 
 ## Bugs of 7e8ce1c3
 
