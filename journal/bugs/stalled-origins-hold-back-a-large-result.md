@@ -20,4 +20,4 @@ A response that failed was charged to the guest's bandwidth as if it had filled 
 
 **Cost.** A stalled response can end with status 0 before its timeout, if at least six origins have large responses under way.
 
-**What remains.** A result still waits beyond its timeout behind six origins that keep sending over 64 KiB a second to plain or stored calls. Behind stalled ones it waits a second for each that is ahead of it in a place's line.
+**What remains.** A result still waits beyond its timeout behind six origins that keep sending over 64 KiB a second to plain or stored calls. Behind stalled ones it waits a second for each that is ahead of it in a place's line. `ResponsePace.OpenBugAResultIsReadInTimeThoughSixOtherOriginsAreSlow` shows the first, and is expected to fail.

@@ -1,28 +1,38 @@
 """A merchant chooses its webhook's URL, and may name the shop's bank or its private guest."""
 
 from harness import ClusterTest, wait_until
+from open_bugs import demand, open_bug
 from partner_servers import MutualBank, certify
+
+BOOKS = "http://books.tercet"
 
 
 class UntrustedUrls(ClusterTest):
     def has_logged(self, text):
         return text in self.cluster.run("logs", "shop", check=False).stdout
 
-    def test_a_webhook_reaches_a_sibling_only_while_no_stranger_can_choose_its_url(self):
-        cluster = self.start(hosts=6)
+    def has_booked(self):
+        reply = self.cluster.insist("books", "POST", "/books", headers={"Authorization": "Bearer secret"})
+        return reply.body.split() != [b"0", b"0"]
+
+    def notify_books(self, module, path):
+        """Whether the webhook is booked."""
+        cluster, url = self.start(hosts=6), BOOKS + "/book/1"
         cluster.deploy("books", "trader", "--caller-token=secret")
-        cluster.deploy("shop", "notifier", "--env=VERSION=1", "--allow-call=https://*", "--allow-call=http://books.tercet")
+        cluster.deploy("shop", module, "--env=VERSION=1", f"--env=BANK={url}", "--allow-call=https://*", "--allow-call", BOOKS)
+        cluster.insist("shop", "POST", path, url)
+        wait_until("it is refused or booked", lambda: self.has_logged("shown Tercet-Caller") or self.has_booked())
+        return self.has_booked()
 
-        def booked():
-            return cluster.insist("books", "POST", "/books", headers={"Authorization": "Bearer secret"}).body.split()[0]
+    def test_a_webhook_reaches_a_sibling_only_while_no_stranger_can_choose_its_url(self):
+        self.assertFalse(self.notify_books("payer", "/hook"))
+        self.cluster.run("upgrade", "shop", "--allow-call", BOOKS)
+        self.cluster.insist("shop", "POST", "/hook", "again")
+        wait_until("the program's own is booked", self.has_booked)
 
-        cluster.insist("shop", "POST", "/send", "http://books.tercet/book/1")
-        wait_until("it is refused or booked", lambda: self.has_logged("shown Tercet-Caller") or booked() != b"0")
-        self.assertEqual(booked(), b"0")
-
-        cluster.run("upgrade", "shop", "--allow-call=http://books.tercet")
-        cluster.insist("shop", "POST", "/send", "http://books.tercet/book/2")
-        wait_until("the program's own is booked", lambda: booked() != b"0")
+    @open_bug
+    def test_nor_does_that_of_a_module_which_format_5_could_run(self):
+        demand(not self.notify_books("notifier", "/send"), "the merchant's URL was booked")
 
     def test_a_webhook_is_not_sent_with_the_client_certificate(self):
         cluster = self.start(hosts=3)
@@ -30,8 +40,8 @@ class UntrustedUrls(ClusterTest):
         for name, issuer in (("ca", None), ("bank", "ca"), ("shop", "ca")):
             certify(folder, name, issuer)
         bank = self.enterContext(MutualBank(folder))
-        cluster.deploy("shop", "notifier", "--env=VERSION=1", "--allow-call=https://*", "--allow-call", bank.origin,
-                       "--call-authority", folder / "ca.crt",
+        cluster.deploy("shop", "payer", "--env=VERSION=1", f"--env=BANK={bank.origin}/refund", "--allow-call=https://*",
+                       "--allow-call", bank.origin, "--call-authority", folder / "ca.crt",
                        "--client-cert", folder / "shop.crt", "--client-key", folder / "shop.key")
-        cluster.insist("shop", "POST", "/send", bank.origin + "/refund")
+        cluster.insist("shop", "POST", "/hook", "refund")
         wait_until("it is refused", lambda: self.has_logged("shown the client certificate"))

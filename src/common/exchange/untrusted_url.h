@@ -13,6 +13,9 @@ constexpr ByteView kUntrustedUrlHeader = "tercet-untrusted-url";
 // The value that replicas give to each webhook. Unless the program has set the header too, it means
 // "true" for a guest that may call a class of outside origins, and so does not know its receivers.
 constexpr ByteView kUntrustedIfAnyClass = "auto";
+// In its place, for a module that runs in format 5 too. That may be a program of release 0.3.0,
+// which cannot vouch for its URLs, and must keep working. It only marks the call as a webhook.
+constexpr ByteView kTrustedAsBefore = "as-before";
 
 namespace format_rules {
 constexpr Rule marks_webhooks_urls{Format::kSixth};

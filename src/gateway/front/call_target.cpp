@@ -16,7 +16,7 @@ bool has_untrusted_url(const Request& call, const AllowedOrigins& origins) {
   bool is_webhook = false, is_vouched_for = false;
   ByteView rest = call.headers;
   while (const auto header = http::take_header(rest)) {
-    if (!header->is(kUntrustedUrlHeader)) continue;
+    if (!header->is(kUntrustedUrlHeader) || header->value == kTrustedAsBefore) continue;
     if (header->value == kUntrustedIfAnyClass) {
       is_webhook = true;
     } else if (http::lists_token(header->value, "false")) {
@@ -31,8 +31,10 @@ bool has_untrusted_url(const Request& call, const AllowedOrigins& origins) {
 }  // namespace
 
 bool is_marked_as_webhook(const Request& call) {
-  return call.headers.ends_with(
-      fmt::format("{}: {}\r\n", kUntrustedUrlHeader, kUntrustedIfAnyClass));
+  const auto has_mark = [&](ByteView value) {
+    return call.headers.ends_with(fmt::format("{}: {}\r\n", kUntrustedUrlHeader, value));
+  };
+  return has_mark(kUntrustedIfAnyClass) || has_mark(kTrustedAsBefore);
 }
 
 Result<CallTarget> target_of(const GuestSpec& spec, const AllowedOrigins& origins,

@@ -62,8 +62,12 @@ void AgendaRunner::step(VirtualTime time, absl::FunctionRef<void(const Call&)> o
   if (!attempt) return;
   supervisor_.clear_suspect();
   Bytes headers = attempt->headers;
-  if (format_rules::marks_webhooks_urls(process().context().format))
-    headers += fmt::format("{}: {}\r\n", kUntrustedUrlHeader, kUntrustedIfAnyClass);
+  if (format_rules::marks_webhooks_urls(process().context().format)) {
+    // By the module, since any change of a setting raises an old program's format.
+    const bool is_new = format_rules::marks_webhooks_urls(process().executable().least_format);
+    headers += fmt::format("{}: {}\r\n", kUntrustedUrlHeader,
+                           is_new ? kUntrustedIfAnyClass : kTrustedAsBefore);
+  }
   open_call(Call{.timeout = guest::Webhook::kAttemptTimeout,
                  .request = {"POST", attempt->url, headers, attempt->body},
                  .is_webhook = true});

@@ -51,6 +51,9 @@ TEST(CallTarget, ThatAStrangerMayHaveChosenIsShownNoIdentity) {
   EXPECT_FALSE(reaches(of_webhook));
   EXPECT_TRUE(reaches("Tercet-Untrusted-Url: false\r\n" + of_webhook));
   EXPECT_TRUE(reaches(""));
+  const Bytes of_old_webhook = "tercet-untrusted-url: as-before\r\n";
+  EXPECT_TRUE(reaches(of_old_webhook));
+  EXPECT_FALSE(reaches("Tercet-Untrusted-Url: true\r\n" + of_old_webhook));
 }
 
 TEST(KnownOrigins, AreParsedOnceForEachChangeOfTheSettings) {

@@ -1,5 +1,7 @@
 // Six origins stall amid large responses, and so have all the places for those. See
 // response_pace.h.
+#include <gtest/gtest-spi.h>
+
 #include <list>
 
 #include "common/exchange/cut_response.h"
@@ -100,6 +102,25 @@ TEST(ResponsePace, ATrickleHasStalledButNotASlowDownloadOrAWaitForRoom) {
   EXPECT_TRUE(stalls(1000, false));
   EXPECT_FALSE(stalls(20'000, false));
   EXPECT_FALSE(stalls(0, true));
+}
+
+// Each brings 80 kB a second, and the bank's call has a timeout of 3 s.
+TEST(ResponsePace, OpenBugAResultIsReadInTimeThoughSixOtherOriginsAreSlow) {
+  gateway::ResponseRoom room;
+  std::map<uint64_t, ResponsePace> paces;
+  for (uint64_t call = 1; call <= 6; ++call)
+    room.await(call, std::to_string(call), kMaxLargeBody, [&, call] { paces[call].resume(); });
+  bool is_read = false;
+  room.await(7, "bank", kMaxLargeBody, [&] { is_read = true; });
+  size_t bytes = kMaxBody;
+  for (RealTime now; now < RealTime(3s); now += ResponsePace::kBetweenLooks, bytes += 20'000) {
+    for (auto& [call, pace] : paces) {
+      if (pace.has_stalled(bytes, now) && room.is_in_the_way(call)) room.occupy(call, 0);
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_read), "is_read");
+  room.occupy(1, 0);
+  EXPECT_TRUE(is_read);
 }
 
 }  // namespace

@@ -105,7 +105,7 @@ TEST(Outbox, TakesANewKeyOnlyAfterAFailureThatWasReplayedAndKeepsItsId) {
     for (const Bytes& headers : attempts) {
       EXPECT_EQ(headers.substr(headers.find('\n') + 1),
                 format == Format::kSixth
-                    ? "Webhook-Id: " + id + "\r\ntercet-untrusted-url: auto\r\n"
+                    ? "Webhook-Id: " + id + "\r\ntercet-untrusted-url: as-before\r\n"
                     : "");
     }
   }
