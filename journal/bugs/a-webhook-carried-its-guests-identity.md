@@ -12,6 +12,8 @@ The gateway could have known a webhook by `Webhook-Id`, but a stored call may pa
 
 **A bug of that fix.** It first went by the guest's format. A model that tested it found that `tercet secret set` or a restore raises that, and so ended the webhooks of an unchanged program of 0.3.0, which cannot add the header. No module of 0.3.0 needs format 6, so the rule now goes by the module. It would be better if each SDK added the mark itself, which would cover every rebuilt program. That was not tried.
 
+The same model found that a refused webhook was delivered by a retry, once its tenant took the class away. So a class among the guest's former origins counts too. A restore from a file forgets those, and so do 64 later origins.
+
 **Tests.** `cluster/test_untrusted_urls.py` and `CallTarget.ThatAStrangerMayHaveChosenIsShownNoIdentity`.
 
 **Cost.** A guest that has a class of origins, and also sends webhooks to a sibling or with a certificate, must add the header when it is rebuilt. Until then those webhooks are retried and kept, and its log says why.

@@ -15,20 +15,20 @@ class UntrustedUrls(ClusterTest):
         reply = self.cluster.insist("books", "POST", "/books", headers={"Authorization": "Bearer secret"})
         return reply.body.split() != [b"0", b"0"]
 
-    def notify_books(self, module, path):
+    def notify_books(self, module, path, others="https://*"):
         """Whether the webhook is booked."""
         cluster, url = self.start(hosts=6), BOOKS + "/book/1"
         cluster.deploy("books", "trader", "--caller-token=secret")
-        cluster.deploy("shop", module, "--env=VERSION=1", f"--env=BANK={url}", "--allow-call=https://*", "--allow-call", BOOKS)
+        cluster.deploy("shop", module, "--env=VERSION=1", f"--env=BANK={url}", "--allow-call", others, "--allow-call", BOOKS)
         cluster.insist("shop", "POST", path, url)
         wait_until("it is refused or booked", lambda: self.has_logged("shown Tercet-Caller") or self.has_booked())
         return self.has_booked()
 
-    def test_a_webhook_reaches_a_sibling_only_while_no_stranger_can_choose_its_url(self):
+    def test_a_webhook_reaches_a_sibling_if_the_guest_names_all_its_origins(self):
+        self.assertTrue(self.notify_books("payer", "/hook", "https://merchant.example"))
+
+    def test_it_does_not_if_a_stranger_can_choose_its_url(self):
         self.assertFalse(self.notify_books("payer", "/hook"))
-        self.cluster.run("upgrade", "shop", "--allow-call", BOOKS)
-        self.cluster.insist("shop", "POST", "/hook", "again")
-        wait_until("the program's own is booked", self.has_booked)
 
     @open_bug
     def test_nor_does_that_of_a_module_which_format_5_could_run(self):

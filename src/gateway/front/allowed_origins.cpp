@@ -37,7 +37,8 @@ void AllowedOrigins::add(ByteView text, std::optional<VirtualTime> until, bool i
                     pattern->has_any_port ? std::nullopt : std::optional(server.port)};
   const bool names_siblings = sibling_in(spelling).has_value();
   rules_[place].push_back({std::string(spelling), until, is_public_only, names_siblings});
-  has_a_class_ |= !until && !names_siblings && (pattern->has_any_host || pattern->has_any_port);
+  // A former one counts too, since the webhooks of its time are retried for days.
+  has_a_class_ |= !names_siblings && (pattern->has_any_host || pattern->has_any_port);
 }
 
 bool AllowedOrigins::is_current(const GuestSpec& spec, bool for_inherited) const {

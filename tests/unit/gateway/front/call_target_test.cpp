@@ -54,6 +54,11 @@ TEST(CallTarget, ThatAStrangerMayHaveChosenIsShownNoIdentity) {
   const Bytes of_old_webhook = "tercet-untrusted-url: as-before\r\n";
   EXPECT_TRUE(reaches(of_old_webhook));
   EXPECT_FALSE(reaches("Tercet-Untrusted-Url: true\r\n" + of_old_webhook));
+
+  Revision narrower = revision_of(spec);
+  narrower.allowed_calls.pop_back();
+  spec = upgraded(spec, narrower, VirtualTime(5s));
+  EXPECT_FALSE(reaches(of_webhook)) << "it may have been committed before the upgrade";
 }
 
 TEST(KnownOrigins, AreParsedOnceForEachChangeOfTheSettings) {
