@@ -51,6 +51,14 @@ TEST(CallTarget, ThatAStrangerMayHaveChosenIsShownNoIdentity) {
   EXPECT_FALSE(reaches(of_webhook));
   EXPECT_TRUE(reaches("Tercet-Untrusted-Url: false\r\n" + of_webhook));
   EXPECT_TRUE(reaches(""));
+  const Bytes of_old_webhook = "tercet-untrusted-url: as-before\r\n";
+  EXPECT_TRUE(reaches(of_old_webhook));
+  EXPECT_FALSE(reaches("Tercet-Untrusted-Url: true\r\n" + of_old_webhook));
+
+  Revision narrower = revision_of(spec);
+  narrower.allowed_calls.pop_back();
+  spec = upgraded(spec, narrower, VirtualTime(5s));
+  EXPECT_FALSE(reaches(of_webhook)) << "it may have been committed before the upgrade";
 }
 
 TEST(KnownOrigins, AreParsedOnceForEachChangeOfTheSettings) {
