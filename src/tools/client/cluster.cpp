@@ -245,8 +245,9 @@ Result<Bytes> Cluster::back_up(const std::string& name) const {
   Bytes file;
   file.reserve(parcel->size);
   for (size_t offset = 0; offset < parcel->size; offset += api::Parcel::kPieceSize) {
+    // On a slow link a piece takes long, and only this leader has it. See node::Transfers.
     const Result<Bytes> piece =
-        call(verbs::kDownloadPiece, fmt::format("{}.{}", parcel->id, offset));
+        call(verbs::kDownloadPiece, fmt::format("{}.{}", parcel->id, offset), {}, kLeaderTimeout);
     TERCET_TRY(piece);
     file += *piece;
   }
@@ -299,9 +300,11 @@ std::vector<Readiness> Cluster::health(const std::vector<api::NodeView>& nodes) 
   for (const api::NodeView& node : nodes) questions.push_back(question_for(node, "GET", "/health"));
   std::vector<Readiness> health;
   for (const Result<ApiResponse>& answer : messenger_.converse().ask_all(questions, kNodeTimeout)) {
-    health.push_back(!answer               ? Readiness::kSilent
-                     : answer->succeeded() ? Readiness::kReady
-                                           : Readiness::kAlive);
+    const Result<Bytes> outcome = answer.and_then(&ApiResponse::outcome);
+    health.push_back(!answer                                           ? Readiness::kSilent
+                     : outcome                                         ? Readiness::kReady
+                     : outcome.error().message == api::kNodeIsStopping ? Readiness::kStopping
+                                                                       : Readiness::kAlive);
   }
   return health;
 }
