@@ -37,9 +37,9 @@ class Zone {
 /** @type {Record<string, Zone>} */
 const parsedZones = {};
 
-/** @param {string} name */
+/** @param {string} name @returns {Zone} */
 export function zoneNamed(name) {
   const key = name.toLowerCase();
   if (!Object.hasOwn(zones, key)) unsupported(`timeZone: "${name}"`);
-  return (parsedZones[key] ??= new Zone(zones[key]));
+  return (parsedZones[key] ??= zones[key].includes(" ") ? new Zone(zones[key]) : zoneNamed(zones[key]));
 }

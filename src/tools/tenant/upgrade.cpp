@@ -25,6 +25,7 @@ struct UpgradeArguments {
   std::vector<std::string> idempotent_origins;
   bool no_idempotent_origins = false;
   std::string caller_token;
+  bool has_token_on_command_line = false;
   bool no_caller_token = false;
   KeyHeaders headers;
   bool no_credential_headers = false;
@@ -38,7 +39,7 @@ struct UpgradeArguments {
 };
 
 Result<api::UpgradeRequest> request_of(UpgradeArguments options) {
-  TERCET_TRY(options.secrets.read_env(options.request.env));
+  TERCET_TRY(options.secrets.read_env(options.request.env, options.manifest.variables()));
   TERCET_TRY(options.secrets.read_caller_token(options.caller_token));
   api::UpgradeRequest request = options.request;
   bool has_conflict = false;
@@ -68,13 +69,17 @@ Result<api::UpgradeRequest> request_of(UpgradeArguments options) {
 }
 
 // Either program may rely on a callers' token. So a new one is set before the upgrade, and the
-// guest is opened to all only after it.
+// guest is opened to all only after it. A manifest or a script names the token in every upgrade,
+// which is no wish to end an overlap. Nor does a manifest's token open a guest that was closed.
 Result<api::GuestView> upgrade_with_token(const client::Cluster& cluster, const std::string& name,
-                                          api::UpgradeRequest request, const Bytes& wasm) {
+                                          api::UpgradeRequest request, const Bytes& wasm,
+                                          bool keeps_closed) {
   const std::optional<std::string>& token = request.caller_token;
   const bool opens = std::exchange(request.no_caller_token, false);
   const Result<> set =
-      token ? cluster.call(api::verbs::kSetCallerToken, name, {*token, false}) : Result<>();
+      token ? cluster.set_caller_token(
+                  name, {.token = *token, .keeps_overlap = true, .keeps_closed = keeps_closed})
+            : Result<>();
   // The gateway that carries out the upgrade has the token, which was stored before it.
   if (!set && set.error().message.find(tercet::cluster::kTokenIsOnlyStored) == std::string::npos)
     return tl::unexpected(set.error());
@@ -83,8 +88,9 @@ Result<api::GuestView> upgrade_with_token(const client::Cluster& cluster, const 
       only_opens ? cluster.guest(name) : cluster.upgrade(name, request, wasm);
   if (!guest) {
     if (!token) return fail("{}", harmless(guest.error().message));
-    return fail("{}. The callers' token that you gave is {}", harmless(guest.error().message),
-                set ? "in force all the same" : "stored, but may not be in force yet");
+    return fail("{}. The callers' token that you gave is {}{}", harmless(guest.error().message),
+                set ? "in force all the same" : "stored, but may not be in force yet",
+                keeps_closed ? ", unless the guest is closed to callers" : "");
   }
   if (!opens) return guest;
   if (const auto opened = cluster.call(api::verbs::kOpenToCallers, name); !opened) {
@@ -104,8 +110,8 @@ Result<> upgrade(const client::Cluster& cluster, const UpgradeArguments& options
   return for_guest_or_shards(
       cluster, options.name,
       [&](const Target& each) -> Result<> {
-        const Result<api::GuestView> guest =
-            upgrade_with_token(cluster, each.name, *request, *wasm);
+        const Result<api::GuestView> guest = upgrade_with_token(cluster, each.name, *request, *wasm,
+                                                                !options.has_token_on_command_line);
         TERCET_TRY(guest);
         warn_if_without_standby(*guest, stderr);
         if (options.json) {
@@ -186,7 +192,9 @@ void add_upgrade(Command root) {
   options.partners.add_to(command);
   options.partners.add_unset_options_to(command);
 
-  cluster_action(command, [&](const client::Cluster& cluster) {
+  cluster_action(command, [&, command](const client::Cluster& cluster) {
+    options.has_token_on_command_line =
+        command.was_given("--caller-token") || command.was_given("--caller-token-file");
     return options.manifest.apply().and_then([&] { return upgrade(cluster, options); });
   });
 }
