@@ -30,8 +30,10 @@ SettingPrint print_of_origin(const std::string& option, const std::string& origi
 }
 
 // It has the form of a setting, so that it is merged and packed like one, by the last release too.
-SettingPrint pointer_to(const std::string& name) {
-  return {print_of_setting("moved to", "").slot, cluster::past_key_of(name)};
+// Its slot says which bearer of the old name moved: all states of one guest have one key seed.
+SettingPrint pointer_to(const std::string& name, const GuestSpec& restored) {
+  return {print_of_setting("moved " + restored.inherited_key_seed.value, "").slot,
+          cluster::past_key_of(name)};
 }
 
 constexpr const char* kAllowCall = "--allow-call ";
@@ -98,8 +100,9 @@ void Withdrawals::merge_packed(const Tenant& tenant, uint64_t key, WithdrawnReco
 
 // In the order of the moves.
 std::vector<WithdrawnRecord> Withdrawals::read_later_names(const Tenant& tenant,
-                                                           const std::string& name) const {
-  const SettingPrint own = pointer_to(name);
+                                                           const std::string& name,
+                                                           const GuestSpec& restored) const {
+  const SettingPrint own = pointer_to(name, restored);
   std::vector<uint64_t> found{own.value};
   const auto note_pointers = [&](const WithdrawnRecord& record) {
     for (auto each = record.settings.rbegin(); each != record.settings.rend(); ++each) {
@@ -158,7 +161,7 @@ void Withdrawals::note(const GuestSpec* before, const cluster::GuestRecord& afte
   const GuestSpec& spec = after.spec;
   if (!before && after.assignment.fresh) {
     note_move(spec);
-    return note_start(spec);
+    return note_start(spec, spec.name);
   }
   if (!before) {  // Its settings are from disks, and not from its tenant.
     unchecked_.insert(spec.name);
@@ -173,11 +176,11 @@ void Withdrawals::note(const GuestSpec* before, const cluster::GuestRecord& afte
   }
 }
 
-// It replaces the token and the secrets that an earlier guest of its name had in their place. What
+// It replaces the token and the secrets that an earlier guest of that name had in their place. What
 // it merely lacks is not withdrawn.
-void Withdrawals::note_start(const GuestSpec& spec) {
+void Withdrawals::note_start(const GuestSpec& spec, const std::string& earlier_name) {
   Prints own = prints_of(spec), lost;
-  const WithdrawnRecord record = read(spec.tenant, spec.name);
+  const WithdrawnRecord record = read(spec.tenant, earlier_name);
   if (record.settings.empty()) return;
   std::set<uint32_t> slots;
   for (const SettingPrint& print : own) {
@@ -197,8 +200,9 @@ void Withdrawals::note_move(const GuestSpec& spec) {
   if (!stopped) return;
   const std::string successor = successions_.find(*stopped)->final_backup->successor;
   if (!successor.empty() && successor != spec.name) return;
-  write({.name = former.mapped(), .tenant = spec.tenant}, {}, {pointer_to(spec.name)});
+  write({.name = former.mapped(), .tenant = spec.tenant}, {}, {pointer_to(spec.name, spec)});
   note_unpacked(withdrawn_key(spec.tenant, former.mapped()));
+  note_start(spec, former.mapped());
 }
 
 // With no version, since nobody has said that these are to be in force again.
@@ -391,7 +395,7 @@ Outcome<> Withdrawals::bring_up_to_date(Deployment& deployment) {
   // Only a fork can be of a guest that has moved, and one that replaces a guest has its
   // credentials.
   if (spec.archive.value.restored_as == RestoredAs::kFork && !deployment.replaces) {
-    for (const WithdrawnRecord& later : read_later_names(source.tenant, source.name))
+    for (const WithdrawnRecord& later : read_later_names(source.tenant, source.name, spec))
       TERCET_TRY(apply(later, deployment));
   }
   if (file) TERCET_TRY(apply(read(spec.tenant, spec.name), deployment, keeps_origins));

@@ -43,11 +43,12 @@ class Withdrawals {
   cluster::WithdrawnRecord read(const Tenant& tenant, const std::string& name) const;
   void merge_packed(const Tenant& tenant, uint64_t key, cluster::WithdrawnRecord& record) const;
   std::vector<cluster::WithdrawnRecord> read_later_names(const Tenant& tenant,
-                                                         const std::string& name) const;
+                                                         const std::string& name,
+                                                         const GuestSpec& restored) const;
   cluster::WithdrawnRecord read_own_key(const std::string& key) const;
   void catch_up(const cluster::Mirror& mirror, const GuestSpec& spec);
   void note(const GuestSpec* before, const cluster::GuestRecord& after);
-  void note_start(const GuestSpec& spec);
+  void note_start(const GuestSpec& spec, const std::string& earlier_name);
   void note_move(const GuestSpec& spec);
   void note_stop(const cluster::GuestRecord& guest);
   void note_change(const GuestSpec& before, const GuestSpec& spec);

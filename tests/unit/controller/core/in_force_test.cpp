@@ -1,5 +1,7 @@
 // A gateway refuses for good only what is known to be wrong, and a change of a callers' token is
 // done only once no gateway can go by the earlier one.
+#include <gtest/gtest-spi.h>
+
 #include "common/base/hash.h"
 #include "gateway/main/directory_age.h"
 #include "unit/controller/core/aged_stage.h"
@@ -228,22 +230,26 @@ class MovedGuests : public CallersTokens {
  protected:
   MovedGuests() { past_limits = {.recent = 0, .batch = 1}; }
 
-  static Deployment from_file(const std::string& former, const std::string& name,
-                              const std::string& token, RestoredAs how) {
+  Deployment from_file(const std::string& former, const std::string& name, const std::string& token,
+                       RestoredAs how) const {
     Deployment restore{.spec = spec_of(name, "ann", token), .file = BackupSource{"ann", former}};
     restore.spec.archive.value.restored_as = how;
+    restore.spec.inherited_key_seed = {to_hex(sha256(key_seed))};
     return restore;
   }
   void stop_by_force(const std::string& name, const std::string& final_state = {}) {
     const StopTerms terms{.is_forced = true, .final_state = final_state};
     ASSERT_TRUE(ask([&](auto done) { leader().stop(name, std::nullopt, done, {}, terms); }));
   }
-  void rename(const std::string& former, const std::string& name) {
-    const std::string token = record(former).spec.caller_token_hash;
+  // With no `token`, it keeps the one that it has.
+  void rename(const std::string& former, const std::string& name, std::string token = {},
+              const Tenant& tenant = "ann") {
+    if (token.empty()) token = record(former).spec.caller_token_hash;
     const auto state = std::make_shared<const Bytes>("the last state of " + former);
     stop_by_force(former, to_hex(sha256(*state)));
     Deployment move = from_file(former, name, token, RestoredAs::kMove);
     move.origin = state;
+    move.spec.tenant = tenant;
     const Outcome<GuestStatus> moved = start(move);
     ASSERT_TRUE(moved) << moved.error().message;
   }
@@ -252,6 +258,8 @@ class MovedGuests : public CallersTokens {
     const std::string name = fmt::format("copy-{}", ++copies_);
     return start(from_file(former, name, token, RestoredAs::kFork)).value().spec.caller_token_hash;
   }
+
+  std::string key_seed = "of the first shop";  // Every state of a guest has the same.
 
  private:
   int copies_ = 0;
@@ -272,6 +280,34 @@ TEST_F(MovedGuests, AnEarlierBackupGetsNoTokenThatWasReplacedUnderALaterName) {
   kill(leader_id());
   EXPECT_EQ(token_of_copy("shop", "first"), "third");
   EXPECT_EQ(token_of_copy("store", "second"), "third");
+}
+
+TEST_F(MovedGuests, ATokenThatTheMoveItselfReplacesStaysReplaced) {
+  start_cluster(12);
+  ASSERT_TRUE(start({spec_of("shop", "ann", "first")}));
+  rename("shop", "store", "second");
+  EXPECT_EQ(token_of_copy("shop", "first"), "second");
+}
+
+TEST_F(MovedGuests, ALaterGuestOfTheOldNameKeepsItsOwnToken) {
+  start_cluster(12);
+  ASSERT_TRUE(start({spec_of("shop", "ann", "first")}));
+  rename("shop", "store");
+  ASSERT_TRUE(start({spec_of("shop", "ann", "first")}));
+  ASSERT_TRUE(replace_token("store", "second"));
+  EXPECT_EQ(token_of_copy("shop", "first"), "second");
+  key_seed = "of the second shop";
+  EXPECT_EQ(token_of_copy("shop", "first"), "first");
+}
+
+// This is an open bug, so the promise is expected to fail.
+TEST_F(MovedGuests, OpenBugAnEarlierBackupGetsNoTokenThatALaterTenantHasReplaced) {
+  start_cluster(12);
+  ASSERT_TRUE(start({spec_of("shop", "ann", "first")}));
+  rename("shop", "store", {}, "bob");
+  ASSERT_TRUE(replace_token("store", "second"));
+  const bool is_back = token_of_copy("shop", "first") == "first";
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_back), "is_back");
 }
 
 TEST_F(MovedGuests, WhatACopyWithdrawsIsItsOwnAffair) {
