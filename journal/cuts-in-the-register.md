@@ -13,4 +13,4 @@
 
 A first plan let the side with the cut keep its tokens. But either side can have withdrawn what the other grants, and no common ancestor is at hand to say which. So both sides' tokens are void.
 
-**What it does not cover.** A new etcd that finds a majority of vouching folders makes no cut. If those were copies, as in a drill, and the original site goes on, nothing tells the two lines apart when its folders later join that same etcd. A cut there would void all tokens after an ordinary loss of etcd, whenever the third archiver was ahead by an unconfirmed change. So a cluster that was used for a drill must be emptied before it takes over.
+**What it does not cover.** A new etcd that finds a majority of vouching folders makes no cut. See [the open bug](bugs/a-drill-on-copied-folders-hides-the-real-ones.md).

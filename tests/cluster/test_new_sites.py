@@ -5,6 +5,7 @@ import subprocess
 
 from fake_s3 import BucketTest
 from harness import PATIENCE, TERCET, Cluster, uuid7, wait_until
+from open_bugs import demand, open_bug
 from sites import SiteTest
 from test_rolling_upgrade import LAST_RELEASE
 
@@ -99,6 +100,35 @@ class ACopyFromS3(BucketTest, NewSite):
         saved.rename(self.archive_of("a1"))
         self.launch("a1")
         self.restore_site()
+
+
+class AnEarlierCopyOfAFolder(NewSite):
+    @open_bug
+    def test_a_cluster_that_has_run_on_it_merges_the_later_folder(self):
+        cluster = self.start(hosts=3, archivers=1)
+        folder = self.archive_of("a1")
+        self.succeed("token", "ann", "--out", cluster.folder / "ann.json")
+        self.end("a1")
+        earlier = shutil.copytree(folder, cluster.folder / "earlier")
+        self.launch("a1")
+        cluster.deploy("till", "payments", "--archive=all")
+        self.pay()
+        self.await_archived()
+        self.lose_site()
+        later = folder.rename(cluster.folder / "later")
+        earlier.rename(folder)
+        self.open_new_site("a1")
+        for _ in range(3):  # The new cluster has more leaders than the lost one had.
+            self.launch("c1")
+            self.succeed("token", "bob", "--out", cluster.folder / "bob.json")
+
+        self.end("a1")
+        shutil.rmtree(folder)
+        later.rename(folder)
+        self.launch("a1")
+        self.succeed("token", "cat", "--out", cluster.folder / "cat.json")
+        self.succeed("restore", "--site")
+        demand(cluster.guest("till"), "the site was restored without its guest")
 
 
 class AnotherSet(NewSite):
