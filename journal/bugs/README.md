@@ -33,6 +33,7 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [A hashed key passes for a UUIDv7](a-hashed-key-passes-for-a-uuid.md)
 - [Restart on crash lets an upgrade empty a ledger](restart-on-crash-lets-an-upgrade-empty-a-ledger.md)
 - [Wrong calendars at a restart fire timers early](wrong-calendars-at-a-restart-fire-timers-early.md)
+- [A drill on copied folders hides the real ones](a-drill-on-copied-folders-hides-the-real-ones.md)
 
 ## Mended in part
 
