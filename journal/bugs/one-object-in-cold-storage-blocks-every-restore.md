@@ -8,8 +8,10 @@ Found by: a model that tested release 0.3.0.
 
 **Cause.** Only 404 and failures that may pass counted as an unreadable object. Any other status ended the whole download.
 
-**Fix.** An object that is refused both before and after a successful read of the catalog is unreadable, and costs only its guest. If the catalog is refused too, the download fails as before.
+**Fix.** An object with that code counts as missing, and costs only its guest.
+
+**What failed.** The first fix took any object for lost that was refused while the catalog was not. `cluster.aged_s3` showed that a 403 which passes then cost stopped guests. So any other refusal still fails the download, which is tried again, until the operator has mended the permissions.
 
 **Test.** `test_so_does_one_in_cold_storage` in `test_s3_faults.py`
 
-**Cost.** Two more requests for each such object.
+**Cost.** None.

@@ -192,22 +192,15 @@ Result<Bytes> S3Folder::get_or_empty(const std::string& name, Duration patience)
   for (const RealTime until = real_now() + patience;;) {
     Result<Bytes> content = get(name);
     if (content) return content;
-    if (status_ == 404) return Bytes();
-    if (stop_.stop_requested() || real_now() >= until) return content;
+    // That code says that the object is in cold storage. Any other refusal may pass.
+    if (status_ == 404 || error_code_ == "InvalidObjectState") return Bytes();
+    if (!may_succeed_later() || real_now() >= until) return content;
     const auto is_throttled = [this] { return status_ == 429 || status_ == 503; };
-    if (is_throttled()) continue;
-    const bool is_refused = !may_succeed_later();
-    const std::string catalog = '/' + location_.prefix + CatalogFile::kName;
-    if (!(is_refused ? send("GET", catalog) : send_once("GET", catalog))) {
-      if (is_refused) return content;  // The fault is the store's, or the credentials'.
-      continue;
-    }
+    if (is_throttled() || !send_once("GET", '/' + location_.prefix + CatalogFile::kName)) continue;
     // The store may only just have come back.
     content = get(name);
     if (content) return content;
-    // A refusal of a new kind may be of all objects, as when the credentials have just expired.
-    if (!stop_.stop_requested() && !is_throttled() && is_refused != may_succeed_later())
-      return Bytes();
+    if (may_succeed_later() && !is_throttled()) return Bytes();
   }
 }
 

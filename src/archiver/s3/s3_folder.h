@@ -51,8 +51,8 @@ class S3Folder {
   Result<> list_next_page(Listing& listing);
   Result<std::set<std::string>> list(const std::string& prefix = "");
   Result<Bytes> get(const std::string& name);
-  // It outwaits an outage for so long. An object that the store fails or refuses to give while it
-  // gives the catalog comes out empty, and so is refused later as any damaged one is.
+  // It outwaits an outage for so long. An object that the store fails to give while it gives the
+  // catalog comes out empty, and so is refused later as any damaged one is.
   Result<Bytes> get_or_empty(const std::string& name, Duration patience = kS3PatienceToGet);
   Result<> put(const std::string& name, ByteView content);
   Result<> remove(const std::string& name);
