@@ -6,6 +6,7 @@
 #include "cluster/records/keys.h"
 #include "common/base/codec.h"
 #include "common/base/hash.h"
+#include "common/model/shard_choice.h"
 
 namespace tercet::controller {
 namespace {
@@ -165,6 +166,7 @@ void Withdrawals::note(const GuestSpec* before, const cluster::GuestRecord& afte
     return;
   }
   note_change(*before, spec);
+  if (is_unopened_shard(*before) && !is_unopened_shard(spec)) note_start(spec);
   if (before->encrypted_secrets != spec.encrypted_secrets) {
     GuestSpec changed = *before;
     changed.secrets = spec.secrets;
@@ -174,9 +176,10 @@ void Withdrawals::note(const GuestSpec* before, const cluster::GuestRecord& afte
 }
 
 // It replaces the token and the secrets that an earlier guest of its name had in their place. What
-// it merely lacks is not withdrawn.
+// it merely lacks is not withdrawn. A new shard has no token before it is opened.
 void Withdrawals::note_start(const GuestSpec& spec) {
   Prints own = prints_of(spec), lost;
+  if (is_unopened_shard(spec)) own.erase(print_of_token(spec.caller_token_hash));
   const WithdrawnRecord record = read(spec.tenant, spec.name);
   if (record.settings.empty()) return;
   std::set<uint32_t> slots;

@@ -1,4 +1,5 @@
 // What the register keeps of a service whose shards do not all run.
+#include "common/model/shard_choice.h"
 #include "unit/controller/core/aged_stage.h"
 
 namespace tercet::controller {
@@ -49,6 +50,19 @@ TEST_F(MissingShards, DoNotIncludeOneThatRanDuringTheChange) {
   set_token(0, "of the first alone");
   ASSERT_TRUE(stop("shop.1"));
   EXPECT_EQ(restore(shard(1, "shared")).caller_token_hash, "shared");
+}
+
+TEST_F(MissingShards, LoseTheirTokenToANamesakeOnlyOnceThatIsOpened) {
+  const GuestSpec unopened = shard(0, token_hash_until_opened(*shard(0, "").shard.value));
+  start_and_stop(shard(0, "first"));
+  start_and_stop(unopened);
+  EXPECT_EQ(restore(shard(0, "first")).caller_token_hash, "first");
+  ASSERT_TRUE(stop("shop.0"));
+
+  ASSERT_EQ(refusal_of(unopened), "");
+  set_token(0, "second");
+  ASSERT_TRUE(stop("shop.0"));
+  EXPECT_EQ(restore(shard(0, "first")).caller_token_hash, "second");
 }
 
 }  // namespace
