@@ -28,7 +28,7 @@ One case is left. The copy is of the very pulse that the gateway last saw, and b
 | A tenant's token | The leader, and a former one that has not heard of its successor | It is stored. A leader refuses tenants while etcd does not confirm it and some controller has been silent for 0.4 s. |
 | A node's certificate | Every other node | Each has said so on its admin port, or refuses connections, which shows that it is not running. |
 
-A node that has fallen silent counts as lacking the change, since one that is cut off looks the same. At first every gateway that was down counted, and then no token could be changed after the only gateway had been killed. Now one that closed its link while it was being heard, and has not dialled again, is taken to have ended. A firewall that resets its connections to both etcd and the leader would make a live gateway look so.
+A node that has fallen silent counts as lacking the change, since one that is cut off looks the same. At first every gateway that was down counted, and then no token could be changed after the only gateway had been killed. Now one that closed its link while it was being heard, and has not dialled again, is taken to have ended. A firewall that resets its connections to both etcd and the leader makes a live gateway look so. That is still open: see `CallersTokens.OpenBug*`.
 
 To fence a silent gateway would put a token in force at once, but would stop a guest that has no other gateway. So the command names the gateway and fails.
 

@@ -65,6 +65,19 @@ TEST_F(CallersTokens, AGatewayThatClosesItsLinkForWantOfAnswersHasNotEnded) {
   for (int changes = 0; changes < 4; ++changes) EXPECT_FALSE(replace_token("shop", "fresh"));
 }
 
+// This is an open bug, so the promise is expected to fail.
+TEST_F(CallersTokens, OpenBugAGatewayWhoseLinksWereResetHasNotEnded) {
+  start_cluster(3, 1, 1);
+  ASSERT_TRUE(start({spec_of("shop", "ann", "stolen")}));
+  world.fabric.reset_links("g1");
+  wait(5ms);
+  cut_from_etcd("g1");
+  world.fabric.cut("c1", "g1");
+  world.fabric.cut("g1", "c1");
+  const bool is_false = replace_token("shop", "fresh") && token_at("g1", "shop") == "stolen";
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_false), "is_false");
+}
+
 TEST_F(CallersTokens, AChangeIsDoneOnceAnotherGatewayHasTheGuestsLog) {
   recoveries_held = true;
   const std::string owner = open_shop_and_cut_off_its_gateway(2);
