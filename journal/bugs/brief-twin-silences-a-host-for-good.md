@@ -12,4 +12,4 @@ Found by: a model's outside check of release 0.3.0.
 
 **Test.** `AProcessMustEndOnceAnotherHasTakenItsId`, `cluster.leaving`
 
-**Cost.** Two processes with one id that are both restarted now displace each other in turn, and each says so. Before, the later one won in silence. Refusing the newcomer would need the leader's word on whether the old one lives, and would delay every restart after a loss of power.
+**Cost.** Two processes with one id that are both restarted now displace each other in turn, and each says so. Before, the later one won in silence. A model's check of this fix saw 20 to 26 exits in 30 s, with right answers and no pause of over 0.5 s. That is open, with the test `OpenBugTwoThatAreRestartedDoNotDisplaceEachOtherInTurn`. To exit only once the successor is down, a node needs that fact in the leader's `Echo`. Refusing the newcomer would need the leader's word on whether the old one lives, and would delay every restart after a loss of power.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "cluster/records/keys.h"
 #include "common/base/codec.h"
 #include "unit/controller/core/stage.h"
@@ -31,7 +33,8 @@ TEST_F(UplinkTest, ANodeKeepsTheLinkThatReachedARestartedControllerBeforeItsReco
   EXPECT_EQ(closed, 0u);
 }
 
-TEST_F(UplinkTest, AProcessMustEndOnceAnotherHasTakenItsId) {
+class Twins : public Stage {
+ protected:
   struct Twin : Node, cluster::Followed {
     Twin(sim::World& world, const std::string& machine) : Node(world, machine) {
       own.on_unfit = [this](const Error& error) { complaint = error.message; };
@@ -50,6 +53,9 @@ TEST_F(UplinkTest, AProcessMustEndOnceAnotherHasTakenItsId) {
     std::optional<cluster::Uplink> uplink;
     std::string complaint;
   };
+};
+
+TEST_F(Twins, AProcessMustEndOnceAnotherHasTakenItsId) {
   start_cluster(3);
   const Twin first(world, "old");
   ASSERT_TRUE(eventually([&] { return first.uplink->accepted(); }));
@@ -62,6 +68,19 @@ TEST_F(UplinkTest, AProcessMustEndOnceAnotherHasTakenItsId) {
   EXPECT_THAT(first.complaint, testing::HasSubstr("on new, has taken the id h9"));
   EXPECT_TRUE(second.uplink->accepted());
   EXPECT_EQ(second.complaint, "");
+}
+
+// The displaced process is started again, as its unit does.
+TEST_F(Twins, OpenBugTwoThatAreRestartedDoNotDisplaceEachOtherInTurn) {
+  start_cluster(3);
+  std::optional<Twin> first(std::in_place, world, "old");
+  ASSERT_TRUE(eventually([&] { return first->uplink->accepted(); }));
+  const Twin second(world, "new");
+  wait(10s);
+  if (!first->complaint.empty()) first.emplace(world, "old");
+  wait(10s);
+  const bool is_displaced_too = !second.complaint.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_displaced_too), "is_displaced_too");
 }
 
 }  // namespace
