@@ -101,6 +101,30 @@ class ACopyFromS3(BucketTest, NewSite):
         self.launch("a1")
         self.restore_site()
 
+    def test_the_merge_keeps_the_guest_that_runs_though_the_lost_site_restored_it_more_often(self):
+        cluster = self.cluster
+        self.open_till()
+        self.bucket.failure = lambda method, _: method == "PUT" and 403
+        for _ in range(2):
+            self.succeed("restore", "till", "--from-archive", "--replace")
+            self.pay()
+            self.await_archived()
+        self.end("a1")
+        saved = shutil.copytree(self.archive_of("a1"), cluster.folder / "saved")
+        self.restore_from_s3()
+        paid = [self.pay() for _ in range(5)][-1]
+
+        self.end("a1")
+        shutil.rmtree(self.archive_of("a1"))
+        saved.rename(self.archive_of("a1"))
+        self.launch("a1")
+        self.succeed("token", "bob", "--out", cluster.folder / "bob.json")
+        self.succeed("restore", "--site")
+        self.succeed("backup", "till", cluster.folder / "file")
+        self.succeed("stop", "till", "--yes", "--force")
+        self.succeed("restore", "till", cluster.folder / "file")
+        self.assertEqual(self.pay(), paid + 1)
+
 
 class AnEarlierCopyOfAFolder(NewSite):
     @open_bug

@@ -43,9 +43,11 @@ SuccessionsById successions_in(const RegisterEntries& entries) {
   return found;
 }
 
+// A stop is never undone, since either side may have made it last.
 bool is_later_record(const SuccessionRecord& one, const SuccessionRecord& other) {
+  if (!other.is_live()) return false;
   if (one.generation != other.generation) return one.generation > other.generation;
-  return one.guest == other.guest && other.is_live() && !one.is_live();
+  return one.guest == other.guest && !one.is_live();
 }
 
 void unite_withdrawals(SharedBytes& own, const SharedBytes& other) {

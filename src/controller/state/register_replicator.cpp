@@ -12,6 +12,27 @@ namespace tercet::controller {
 using archive::RegisterCopy;
 using archive::RegisterMark;
 
+namespace {
+
+// Two sides of a merge may each have restored a guest, and their generations then order nothing.
+// The guest that runs here has confirmed requests, so no record of another guest replaces its own.
+void keep_running_guests(RegisterCopy& merged, const Register& own, const ClusterState& state) {
+  for (const auto& [id, guest] : state.guests()) {
+    const std::string key = cluster::keys::succession(succession_of(guest.record.spec));
+    const auto entry =
+        std::ranges::lower_bound(merged.entries, key, {}, &archive::RegisterEntry::key);
+    const std::optional<Bytes> had = own.get(key).value;
+    if (!had || entry == merged.entries.end() || entry->key != key || entry->value->view() == *had)
+      continue;
+    const auto ours = cluster::parse_record<cluster::SuccessionRecord>(*had);
+    const auto theirs = cluster::parse_record<cluster::SuccessionRecord>(entry->value->view());
+    if (ours && theirs && ours->guest == id && theirs->guest != id)
+      entry->value = SharedBytes(*had);
+  }
+}
+
+}  // namespace
+
 RegisterReplicator::RegisterReplicator(const cluster::Context& context, Parts parts)
     : context_(context), parts_(std::move(parts)) {}
 
@@ -248,7 +269,10 @@ void RegisterReplicator::weigh_grants() {
   const bool has_parted = std::ranges::any_of(copies.archivers, [&](const RegisterCopy& copy) {
     return copy.has_origin_of(copies.own) && archive::need_merging(copy, copies.own);
   });
+  const RegisterMark own_mark = copies.own.mark;
   RegisterCopy chosen = choose_register(std::move(copies));
+  if (chosen.exists() && chosen.mark == own_mark)
+    keep_running_guests(chosen, parts_.records, parts_.state);
   const std::string keepers = awaited_keepers_ = choose_keepers(chosen);
   if (granted.empty() || (!granted.contains(keepers) && !claimed_sets_.contains(keepers))) return;
 

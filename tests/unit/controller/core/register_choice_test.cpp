@@ -96,6 +96,14 @@ TEST(RegisterChoice, ACopyThatWentPastTheOneThatWasClaimedIsMergedOnce) {
     EXPECT_FALSE(archive::need_merging(chosen, copy));
 }
 
+TEST(RegisterChoice, AMergeUndoesNoStop) {
+  using enum cluster::SuccessionRecord::Stage;
+  const RegisterCopy own =
+      going_on_from(copy_of("one", {4, 90}, {succession(1, 1, kEnded)}), {5, 10});
+  EXPECT_THAT(choose_register({own, {copy_of("one", {4, 97}, {succession(1, 2, kLive)})}}).entries,
+              ElementsAre(is(succession(1, 1, kEnded))));
+}
+
 TEST(RegisterChoice, ALaterCopyOfAMergedRegisterIsMergedTooAndVoidsItsTokens) {
   const RegisterCopy early = copy_of("lost", {2, 5}, {token("ann", "stolen")});
   const RegisterCopy late = copy_of("lost", {2, 6}, {token("ann", ""), token("bob", "unsure")});
