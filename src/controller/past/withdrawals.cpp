@@ -169,7 +169,7 @@ void Withdrawals::note(const GuestSpec* before, const cluster::GuestRecord& afte
     return;
   }
   note_change(*before, spec);
-  if (is_unopened_shard(*before) && !is_unopened_shard(spec)) note_start(spec);
+  if (is_unopened_shard(*before) && !is_unopened_shard(spec)) note_start(spec, spec.name);
   if (before->encrypted_secrets != spec.encrypted_secrets) {
     GuestSpec changed = *before;
     changed.secrets = spec.secrets;
