@@ -34,6 +34,7 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [Restart on crash lets an upgrade empty a ledger](restart-on-crash-lets-an-upgrade-empty-a-ledger.md)
 - [Wrong calendars at a restart fire timers early](wrong-calendars-at-a-restart-fire-timers-early.md)
 - [A drill on copied folders hides the real ones](a-drill-on-copied-folders-hides-the-real-ones.md)
+- [A gateway that has just been cut off refuses for good](a-gateway-just-cut-off-refuses-for-good.md)
 
 ## Mended in part
 
@@ -459,6 +460,7 @@ So were some cases of those that are [mended in part](#mended-in-part). [The kno
 - [An archiver's early replacement blocked stops](an-early-replacement-blocked-stops.md)
 - [A lost site's folders of the last release were never read](folders-of-the-last-release-were-never-read.md)
 - [Two merged registers hid each other's packed withdrawals](merged-registers-hid-packed-withdrawals.md)
+- [A failed restore to an earlier time promised too much](a-failed-until-promised-too-much.md)
 
 ## Bugs of 7e8ce1c3
 

@@ -402,9 +402,13 @@ void ArchiveRestorer::fail(Job& job, const Refusal& why) {
       was_committed
           ? refuse(Refusal::Kind::kUnavailable,
                    "{}. The restore has begun, so {} does not serve meanwhile. It is "
-                   "tried again{} until it succeeds, the guest is stopped, or a restore "
-                   "with --replace takes its place",
-                   why.message, name, job.cannot_go_back ? ", now to go on where it was," : "")
+                   "tried again until it succeeds, the guest is stopped, or a restore "
+                   "with --replace takes its place{}",
+                   why.message, name,
+                   // Until the continuation's seal, the fork that is listed can still start.
+                   job.cannot_go_back ? ". It may then serve either at that time or where it "
+                                        "was: see `tercet history`"
+                                      : "")
           : tl::unexpected(why));
 }
 

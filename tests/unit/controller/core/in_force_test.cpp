@@ -216,6 +216,22 @@ TEST_F(FinalRefusals, EndIfEtcdWasPutBackWhileTheGatewayWasAway) {
   EXPECT_FALSE(comes_to_refuse_for_good());
 }
 
+// This is an open bug, so the promise is expected to fail.
+TEST_F(FinalRefusals, OpenBugEndAsSoonAsAGatewayIsCutOff) {
+  start_cluster(3, 0, 1);
+  start_gateway("g2");
+  wait(2s);
+  ASSERT_TRUE(start({spec_of("shop", "ann", "first")}));
+  start_g1();
+  ASSERT_TRUE(comes_to_refuse_for_good());
+  ASSERT_EQ(record("shop").assignment.gateway.value, "g2");
+  cut_from_etcd("g1");
+  world.fabric.cut("c1", "g1");
+  ASSERT_TRUE(replace_token("shop", "second"));
+  const bool is_false = refuses_for_good() && token_at("g1", "shop") != "second";
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_false), "is_false");
+}
+
 TEST_F(FinalRefusals, GoOnWithNoControllerThoughEtcdWasAwayForAWhile) {
   outgrow_a_copy();
   kill("c1");
