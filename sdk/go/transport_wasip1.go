@@ -79,8 +79,8 @@ func (transport) RoundTrip(request *http.Request) (*http.Response, error) {
 
 // The gateway takes Host from the URL, and sends no trailers.
 func checkSendable(request *http.Request) error {
-	// A reverse proxy keeps its client's Host. That names this guest, and the program did not choose it.
-	isClients := request.RequestURI != "" && request.Context().Value(clientsHostKey{}) == request.Host
+	// A forwarded request keeps its client's Host. That names this guest, and the program did not choose it.
+	isClients := request.Context().Value(clientsHostKey{}) == request.Host
 	if request.Host != "" && !isClients && !isSameHost(request.Host, request.URL.Host, request.URL.Scheme) {
 		return fmt.Errorf("tercet: a call's Host is that of its URL, and cannot be %q: set Request.Host to \"\"", request.Host)
 	}

@@ -159,7 +159,8 @@ class InGo(Books, ClusterTest):
         for host in ("", self.partner.origin.removeprefix("http://")):
             self.assertEqual(self.ask("/call-as", host), "<nil>")
         self.ask("/proxy-as", "itself")
-        self.assertEqual(len(self.partner.posts), 3)
+        self.assertEqual(self.ask("/forward"), "<nil>")
+        self.assertEqual(len(self.partner.posts), 4)
 
     def test_local_time_is_utc_if_tz_names_no_zone(self):
         self.open_shop("--env=TZ=UTC0")

@@ -109,6 +109,12 @@ func serve(out http.ResponseWriter, request *http.Request) {
 		call.Host = body
 		_, failure := http.DefaultClient.Do(call)
 		fmt.Fprint(&reply, failure)
+	case "/forward":
+		call := request.Clone(request.Context())
+		call.RequestURI = ""
+		call.URL, _ = url.Parse(os.Getenv("PARTNER"))
+		_, failure := http.DefaultClient.Do(call)
+		fmt.Fprint(&reply, failure)
 	case "/proxy-as":
 		partner, _ := url.Parse(os.Getenv("PARTNER"))
 		request.Body = io.NopCloser(strings.NewReader(body))
