@@ -987,6 +987,11 @@ export const cases = {
     }));
   },
 
+  sortsThatWriteEveryElement() {
+    const cut = [2, 1, 3, 4, 5];
+    return outcomes(() => Object.freeze([1, 2]).sort(), () => cut.sort((a, b) => ((cut.length = 0), a - b)));
+  },
+
   textOfFunctions() {
     function gross(tax = 0) {
       return 100 + tax;
@@ -997,7 +1002,7 @@ export const cases = {
       }
     }
     const all = [(cents) => cents / 100, async (cents) => cents + 30, gross, Fee.of, new Function("cents", "return cents;")];
-    return [...all.map(String), `${Fee}`.includes(`${Fee.of}`), `${Math.max}`.includes("[native code]")];
+    return [...all.map(String), `${Fee}`.includes(`${Fee.of}`), `${Math.max}`, `${gross.bind(null)}`];
   },
 
   newerLanguage() {
