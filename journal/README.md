@@ -325,3 +325,4 @@ The code and every check of it were written and run by models. Where an entry sa
 - [What format 5 costs](what-format-5-costs.md): all its mends together, on a request's path.
 - [Tests changed at the limits](tests-changed-at-the-limits.md): second readers' verdicts on the tests that the work on speed and age changed.
 - [The known bugs of 0.3.0 today](the-known-bugs-of-0.3.0-today.md): whether each of 149 is fixed, a limit or open, and which test shows that.
+- [Tests that changed with the last fixes](tests-changed-with-the-last-fixes.md): second readers' verdicts, of which three find a test weaker.

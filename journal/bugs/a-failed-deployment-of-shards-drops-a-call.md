@@ -8,4 +8,4 @@ Found by: not recorded. It was a known issue with no script, and the test now sh
 
 **Not fixed.** One way was examined, and not built: to deploy each shard as `kClosedToCallers`, and have calls to a closed shard wait. But that also marks a guest whose token is in doubt after a restore, whose siblings must still reach it. So a shard needs a setting of its own for this, which gateways of 0.3.0 would ignore.
 
-**Test.** `test_a_shard_whose_deployment_fails_has_answered_no_call` in `test_open_wrong_answers.py`, which is expected to fail.
+It has [since been fixed](a-failed-deployment-dropped-a-shards-answer.md).
