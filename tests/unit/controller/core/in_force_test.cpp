@@ -132,8 +132,8 @@ class FinalRefusals : public CallersTokens {
     age.emplace(g1.process.loop, g1.process.store, *g1.agent, [](RealTime) {});
   }
   void kill_g1() {
+    age.reset();  // Its timer belongs to that gateway's loop.
     kill("g1");
-    age.reset();
   }
   bool refuses_for_good() { return gateways.at("g1").process.loop.now() < age->fresh_until(); }
   bool comes_to_refuse_for_good() {
