@@ -228,6 +228,7 @@ The code and every check of it were written and run by models. Where an entry sa
 - [Replicas cut a queue short](replicas-cut-a-queue-short.md): a cure for bursts of expensive requests, which was undone because it skipped saved inputs.
 - [The price of a handshake](the-price-of-a-handshake.md): a storm's handshakes take turns with requests, and why patient clients still wait.
 - [The whole fleet at its limit](the-whole-fleet-at-its-limit.md): 2,000 guests on 600 hosts, at and beyond what their machines carry.
+- [What the last fixes cost](what-the-last-fixes-cost.md): three runs of two loads, before and after.
 
 ## Tenants and operators
 
